@@ -1,6 +1,8 @@
 """The code digest covers what a stage can load from the pipeline's directory, and any brief change counts."""
 
+import contextlib
 import os
+import sqlite3
 import time
 
 import pytest
@@ -18,6 +20,9 @@ FILES = {
     "corrections/__init__.py": "__all__ = ['gain']",
     "corrections/gain.py": "",
     "lib/flat.py": "",
+    "lib/reducer/__init__.py": "",
+    "lib/reducer/__main__.py": "from . import bias",
+    "lib/reducer/bias.py": "",
     "lib/common.sh": '. "${BASH_SOURCE%/*}/nested.sh"',
     "lib/nested.sh": "",
     "bin/band_r.sh": "",
@@ -30,10 +35,13 @@ FILES = {
 }
 CORRECTIONS = {"corrections/__init__.py", "corrections/gain.py"}
 COMMON = {"lib/common.sh", "lib/nested.sh"}
+REDUCER = {"lib/reducer/__init__.py", "lib/reducer/__main__.py", "lib/reducer/bias.py"}
 
 
 def pin_stage(directory, keys, source, digest_version=4):
-    for name, text in (FILES | {"bin/stage.sh" if keys is SHELL else "referring_stage.py": source}).items():
+    for name, text in (
+        FILES | {"bin/stage.sh" if SHELL.items() <= keys.items() else "referring_stage.py": source}
+    ).items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_text(text)
     spec = PipelineSpec("1", StageSpec(("image",), **keys), StageSpec(("coadd",), command=("true",)))
@@ -83,6 +91,28 @@ def list_covered_names(spec, directory):
         ),
         ({"command": ("sh", "-c", "cd {pipeline} && sh lib/common.sh")}, "", COMMON),
         (FUNCTION | {"files": ("lib/common.sh",)}, "", COMMON),
+        (SHELL | {"environment": "lib/common.sh"}, "", {"lib/common.sh"}),
+        (SHELL, 'echo true > "$2.sh"\nbash "$2.sh" > "$1"', set()),
+        (SHELL, 'cat >"$WORK"/${2}.sh <<EOF\ntrue\nEOF\n. "$WORK/$2.sh"', set()),
+        (SHELL, 'NAME="$2.py"; generate | tee "$NAME"; python ./$NAME', set()),
+        (SHELL, 'cp "$HERE/band_$1.sh" $2.sh; ./$2.sh', {"bin/band_r.sh"}),
+        (SHELL, 'NAME=$2.sh; sed s/a/b/ "$HERE/$NAME" > $NAME', {"bin/band_r.sh"}),
+        (SHELL, 'echo "step -> $HERE/$2.sh"; . $HERE/$2.sh', {"bin/band_r.sh"}),
+        (SHELL, "[ -e $HERE/$2.sh ] || echo > $HERE/$2.sh; . $HERE/$2.sh", {"bin/band_r.sh"}),
+        (SHELL, "echo > $2.sh; cd $HERE; . $2.sh", {"bin/band_r.sh"}),
+        (SHELL, "echo >> $HERE/$2.sh; . $HERE/$2.sh", {"bin/band_r.sh"}),
+        (SHELL, "NAME=$2.sh; echo > $NAME; cd $HERE; . $NAME", {"bin/band_r.sh"}),
+        (SHELL, "cp $HERE/$2.sh \\\n  job; sh job", {"bin/band_r.sh"}),
+        (SHELL, "echo > $(mktemp); . $(dirname $0)/r.conf", {"bin/r.conf"}),
+        (SHELL, "PYTHONPATH=$ROOT/lib python -m reducer", REDUCER),
+        (SHELL, "cd $ROOT/lib; $PYTHON -um reducer", REDUCER),
+        (SHELL, "python $ROOT/lib/reducer", REDUCER),
+        (SCRIPT, "run([sys.executable, '-m', 'reducer'], cwd=HERE / 'lib')", REDUCER),
+        (SCRIPT, "os.system(f'PYTHONPATH={HERE}/lib python -m reducer')", REDUCER),
+        (SCRIPT, "runpy.run_module('lib.reducer')", REDUCER),
+        (SCRIPT, "import lib.reducer", {"lib/reducer/__init__.py"}),
+        pytest.param(SCRIPT, "x + " * 1500 + "'/band_r.py'", {"band_r.py"}, id="long_sum"),
+        pytest.param(SCRIPT, "import profile\n" + "x + " * 20000 + "x", {"profile.py"}, id="unparsable_sum"),
     ],
 )
 def test_digest_covers_exactly_the_code_that_a_stage_can_load(tmp_path, keys, source, expected):
@@ -129,3 +159,23 @@ def test_reverted_change_of_a_directory_or_link_is_detected(tmp_path, script, is
     else:
         code.verify_digest()
         assert code.is_unchanged()
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_change_by_a_sqlite_reader_names_remedies_that_work(tmp_path, is_open):
+    def verify_after_read(files, query=""):
+        code = verify_code(pin_stage(tmp_path, SCRIPT | {"files": files}, ""), tmp_path)
+        time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
+        with contextlib.closing(sqlite3.connect(f"file:{path}{query}", uri=True)) as reader:
+            assert reader.execute("select * from gains").fetchall() == [(2,)]
+            if not is_open:
+                reader.close()
+            code.verify_digest()
+
+    (path := tmp_path / "config/gains.db").parent.mkdir()
+    with contextlib.closing(sqlite3.connect(path)) as writer:
+        writer.executescript("pragma journal_mode=wal; create table gains as select 2")
+    with pytest.raises(CodeMismatchError, match=r"gains\.db is a SQLite database in WAL mode.*immutable=1"):
+        verify_after_read(("config",))
+    verify_after_read(("config",), "?immutable=1")
+    verify_after_read(("config/gains.db",))

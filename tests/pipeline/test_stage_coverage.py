@@ -2,12 +2,16 @@
 
 import os
 
+import pytest
+
 from skyledger.pipeline.loader import verify_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 
 IMAGE_FUNCTION = StageSpec(("image",), function="covered_images:run")
 PATCH_FUNCTION = StageSpec(("coadd",), function="covered_patches:run")
+IMAGE_COMMAND = StageSpec(("image",), command=("{python}", "{pipeline}/covered_images.py"))
+PATCH_COMMAND = StageSpec(("coadd",), command=("{python}", "{pipeline}/covered_patches.py"))
 
 
 def write_files(directory, sources):
@@ -31,3 +35,71 @@ def test_stage_may_import_the_module_of_the_other_stage(tmp_path):
     pipeline = load_pipeline(tmp_path)
     assert not find_uncovered_file(pipeline, "patch", tmp_path / "covered_images.py")
     assert not find_uncovered_file(pipeline, "image", tmp_path / "covered_patches.py")
+
+
+@pytest.mark.parametrize(("files", "expected"), [(("gains.py",), None), ((), "gains.py")])
+def test_function_may_load_a_commands_import_only_if_it_is_declared(tmp_path, files, expected):
+    write_files(tmp_path, {"covered_images.py": "import gains", "covered_patches.py": "", "gains.py": ""})
+    pipeline = load_pipeline(tmp_path, IMAGE_COMMAND, files=files)
+    assert find_uncovered_file(pipeline, "patch", tmp_path / "gains.py") == expected
+
+
+@pytest.mark.parametrize("image", [IMAGE_FUNCTION, IMAGE_COMMAND])
+@pytest.mark.parametrize("patch", [PATCH_FUNCTION, PATCH_COMMAND])
+@pytest.mark.parametrize("image_source", ["import band_r", "__import__(f'band_{band}')"])
+@pytest.mark.parametrize(
+    ("source", "is_covered"),
+    [
+        ("import io, pickle", True),
+        ("load(file, allow_pickle=True)", True),
+        ("load(file)  # No pickle", False),
+    ],
+)
+def test_patch_stage_that_unpickles_covers_the_image_modules(
+    tmp_path, image, patch, image_source, source, is_covered
+):
+    write_files(tmp_path, {"covered_images.py": image_source, "covered_patches.py": source, "band_r.py": ""})
+    pipeline = load_pipeline(tmp_path, image, patch)
+    if patch is PATCH_FUNCTION:
+        assert (find_uncovered_file(pipeline, "patch", tmp_path / "band_r.py") is None) == is_covered
+    # A corrected method leaves the pickled bytes equal, so only the patch stage's digests prevent reuse.
+    (tmp_path / "band_r.py").write_text("GAIN = 2")
+    assert (load_pipeline(tmp_path, image, patch).spec.patch != pipeline.spec.patch) == is_covered
+
+
+@pytest.mark.parametrize(
+    ("module_path", "linked_name"),
+    [
+        ("src/covered_images/__init__.py", None),
+        ("src/covered_images.py", None),
+        ("covered_images/__init__.py", "covered_images"),
+        ("src/covered_images/__init__.py", "src"),
+        ("covered_images.py", "covered_images.py"),
+    ],
+)
+def test_script_beside_a_module_must_be_declared(tmp_path, monkeypatch, module_path, linked_name):
+    directory = tmp_path / "pipeline"
+    source_directory = tmp_path / "checkout" if linked_name else directory
+    write_files(directory, {"covered_patches.py": "", "lib/library.py": ""})
+    write_files(source_directory, {module_path: ""})
+    (script := (source_directory / module_path).with_name("calibrate.sh")).touch()
+    if linked_name:
+        (directory / linked_name).symlink_to(source_directory / linked_name)
+    for name in ("src", "lib"):
+        monkeypatch.syspath_prepend(directory / name)
+    pipeline = load_pipeline(directory)
+    name = find_uncovered_file(pipeline, "image", script)
+    assert name and script.samefile(directory / name)
+    assert not find_uncovered_file(pipeline, "image", directory / "lib/library.py")
+    (directory / "declared.sh").symlink_to(script)
+    assert not find_uncovered_file(load_pipeline(directory, files=("declared.sh",)), "image", script)
+
+
+def test_library_that_is_installed_beside_the_package_is_exempt(tmp_path, monkeypatch):
+    names = ["covered_images/__init__.py", "covered_images/run.sh", "library/core.py", "a-1.dist-info/RECORD"]
+    write_files(tmp_path / "lib", dict.fromkeys([*names, "covered_patches.py", "single.py"], ""))
+    monkeypatch.syspath_prepend(tmp_path / "lib")
+    pipeline = load_pipeline(tmp_path)
+    assert not find_uncovered_file(pipeline, "image", tmp_path / "lib/library/core.py")
+    assert not find_uncovered_file(pipeline, "image", tmp_path / "lib/single.py")
+    assert find_uncovered_file(pipeline, "image", tmp_path / "lib/covered_images/run.sh")

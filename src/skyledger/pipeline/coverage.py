@@ -4,12 +4,14 @@ import contextlib
 import os
 import re
 import sys
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 from typing import Any
 
 from skyledger.pipeline.environment.programs import read_job_variables
+from skyledger.pipeline.imports import LIBRARY_DIRECTORIES
 from skyledger.pipeline.scripts import is_pipeline_script
 from skyledger.pipeline.versions import InstalledCode, find_stage_files
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
@@ -23,22 +25,24 @@ _SHELL_DELIMITER = re.compile(r"""[\s;&|<>()='"]+""")
 
 @dataclass(frozen=True, slots=True)
 class StageCoverage:
-    directory: Path
+    # The checked directories, each with its name relative to the pipeline's directory if it has one.
+    directories: dict[str, str]
     real_paths: frozenset[str]  # The files that the stage's digests cover.
     exempt_prefixes: tuple[str, ...]  # The subdirectories that hold libraries, programs or jobs' own files.
 
     def find_uncovered_file(self, event: str, arguments: tuple[Any, ...]) -> str | None:
-        """Return the script that one of the `LOADING_EVENTS` loads, relative to `directory`."""
+        """Return the script that one of the `LOADING_EVENTS` loads, by its name for `files`."""
         for name in _list_names(event, arguments):
             with contextlib.suppress(OSError, ValueError, InputError):  # The job cannot load it either.
                 path = os.path.abspath(name)
-                if (
-                    path.startswith(f"{self.directory}/")
-                    and not path.startswith(self.exempt_prefixes)
-                    and is_pipeline_script(Path(path), self.directory)
-                    and os.path.realpath(path) not in self.real_paths
-                ):
-                    return os.path.relpath(path, self.directory)
+                for directory, directory_name in self.directories.items():
+                    if (
+                        path.startswith(f"{directory}/")
+                        and not f"{path}/".startswith(self.exempt_prefixes)
+                        and is_pipeline_script(Path(path), Path(directory))
+                        and os.path.realpath(path) not in self.real_paths
+                    ):
+                        return str(Path(directory_name, os.path.relpath(path, directory)))
         return None
 
 
@@ -48,14 +52,51 @@ def build_coverages(
     """Return the coverage of each function by its stage's name, from code digest version 4 on."""
     if directory is None or spec.code_digest_version < 4:
         return {}
-    roots = [*sys.path, *os.get_exec_path(read_job_variables()), str(Path(__file__).parents[1])]
-    prefixes = [f"{root}/" for root in map(os.path.abspath, roots) if root.startswith(f"{directory}/")]
     verified_paths, coverages = set(map(os.path.realpath, code.files.values())), {}
     for name, stage in spec.stages.items():
         if stage.command is None and stage.module_name != SYNTHETIC_MODULE:
-            paths = frozenset(map(os.path.realpath, chain(*find_stage_files(spec, name, directory))))
-            coverages[name] = StageCoverage(directory, paths & verified_paths, tuple(prefixes))
+            modules, declared_paths = find_stage_files(spec, name, directory)
+            paths = frozenset(map(os.path.realpath, modules + declared_paths))
+            directories = _find_checked_directories(modules, directory)
+            prefixes = tuple(f"{path}/" for path in _list_exempt_paths(modules, verified_paths, directories))
+            coverages[name] = StageCoverage(directories, paths & verified_paths, prefixes)
     return coverages
+
+
+def _find_checked_directories(modules: list[Path], directory: Path) -> dict[str, str]:
+    """A module that resolves its `__file__` reaches its scripts through the targets of symbolic links."""
+    local_modules = [path for path in modules if path.is_relative_to(directory)]
+    parents = {
+        parent for path in local_modules for parent in path.parents if parent.is_relative_to(directory)
+    }
+    targets = [(path.resolve(), path.relative_to(directory)) for path in sorted(parents | {directory})]
+    targets += [(parent, parent) for parent in sorted({path.resolve().parent for path in local_modules})]
+    directories = {str(directory): ""}
+    for target, name in targets:
+        if not any(map(target.is_relative_to, directories)) and set(target.parts).isdisjoint(
+            LIBRARY_DIRECTORIES
+        ):
+            directories[str(target)] = str(name)
+    return directories
+
+
+def _list_exempt_paths(
+    modules: list[Path], verified_paths: set[str], directories: Collection[str]
+) -> Iterator[Path]:
+    """Yield the libraries and the directories of programs under `directories`."""
+    names = [*sys.path, *os.get_exec_path(read_job_variables()), str(Path(__file__).parents[1])]
+    roots = {*map(os.path.abspath, names), *map(os.path.realpath, names)}
+    parents = {parent for path in modules for parent in (*path.parents, *path.resolve().parents)}
+    prefixes = tuple(f"{directory}/" for directory in directories)
+    for root in (Path(name) for name in roots if name.startswith(prefixes)):
+        if root not in parents:
+            yield root
+        elif any(root.glob("*.dist-info")):  # `pip install --target` puts libraries beside the pipeline.
+            yield from (
+                path
+                for path in root.iterdir()
+                if path not in parents and os.path.realpath(path) not in verified_paths
+            )
 
 
 def _list_names(event: str, arguments: tuple[Any, ...]) -> list[str]:

@@ -9,6 +9,8 @@ from typing import NamedTuple
 from skyledger.system.file_versions import FileVersion, get_file_version
 
 MAX_TIMESTAMP_SKEW_NS = 10**8  # A change of a directory's entries sets both its times within this.
+_SQLITE_MAGIC = b"SQLite format 3\0"
+_SQLITE_WAL_VERSIONS = b"\2\2"  # Bytes 18 and 19 of the header.
 
 
 class _PathState(NamedTuple):
@@ -54,6 +56,21 @@ class DirectorySnapshot:
             or modified_ns == old_modified_ns
             or changed_ns > modified_ns + MAX_TIMESTAMP_SKEW_NS
         )
+
+
+def describe_wal_database(files: Iterable[Path], whole_directories: Collection[Path]) -> str:
+    """Return a suffix for an error message if reading one of `files` changes one of `whole_directories`."""
+    for path in files:
+        if path.parent in whole_directories:
+            with contextlib.suppress(OSError), path.open("rb") as file:
+                if (header := file.read(20)).startswith(_SQLITE_MAGIC) and header[
+                    18:
+                ] == _SQLITE_WAL_VERSIONS:
+                    return (
+                        f"; {path.name} is a SQLite database in WAL mode, whose readers create files: "
+                        "open it with immutable=1, or list it in files instead of its directory"
+                    )
+    return ""
 
 
 def _read_state(directory: Path) -> _PathState | None:

@@ -5,7 +5,7 @@ import glob
 import importlib.util
 import re
 import sys
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -13,6 +13,10 @@ from skyledger.system.errors import InputError
 
 _IMPORT_STATEMENT = re.compile(rb"(?:from +[\w.]+ +)?import +(?:\([^)]*\)|(?:.*\\\n)*.*)")
 _FORMAT_FIELD = re.compile(r"\{[^{}]*\}|%(?:\(\w+\))?[\d.]*[sdi]")
+_UNPICKLER = re.compile(
+    rb"\b(?:import|from) [\w., ]*\b(?:\w*pickle|dill|shelve|joblib)\b"
+    rb"|read_pickle|allow_pickle\s*=\s*True|torch\.load"
+)
 LIBRARY_NAMES = sys.stdlib_module_names | {"skyledger"}
 LIBRARY_DIRECTORIES = ("site-packages", "dist-packages")
 
@@ -73,6 +77,10 @@ def find_function_imports(module_name: str, directory: Path | None, digest_versi
 def is_python_script(path: Path) -> bool:
     first_line = read_source(path, 256).partition(b"\n")[0]
     return path.suffix == ".py" or (first_line.startswith(b"#!") and b"python" in first_line)
+
+
+def can_unpickle(path: Path) -> bool:
+    return path.is_file() and is_python_script(path) and bool(_UNPICKLER.search(read_source(path)))
 
 
 def find_script_imports(script: Path, digest_version: int) -> list[Path]:
@@ -153,37 +161,47 @@ def parse_imports(path: Path, package: str) -> Iterator[str]:
 
 def parse_computed_imports(path: Path, package: str) -> Iterator[str]:
     """Yield a glob pattern for the name in each call that imports a module."""
-    for node in parse_nodes(read_source(path)):
+    patterns = build_patterns(nodes := parse_nodes(read_source(path)))
+    for node in nodes:
         match node:
             case ast.Call(
                 func=ast.Name(id=name) | ast.Attribute(attr=name), args=arguments, keywords=keywords
             ) if name in ("import_module", "__import__", "run_module") and (arguments or keywords):
-                pattern, *others = map(build_pattern, [*arguments, *(item.value for item in keywords)])
+                pattern, *others = (
+                    patterns[value] for value in [*arguments, *(item.value for item in keywords)]
+                )
                 anchor = others[0] if others and others[0] != "*" else package
                 yield _resolve_name(pattern, anchor)
 
 
-def build_pattern(node: ast.AST) -> str:
-    """Return a glob pattern for the text that an expression may have."""
+def build_patterns(nodes: Sequence[ast.AST]) -> dict[ast.AST, str]:
+    """Return a glob pattern for the text that each node from `parse_nodes` may have."""
+    patterns: dict[ast.AST, str] = {}
+    for node in reversed(nodes):  # Children come first. A long sum is deeper than the recursion limit.
+        patterns[node] = _build_pattern(node, patterns)
+    return patterns
+
+
+def _build_pattern(node: ast.AST, patterns: Mapping[ast.AST, str]) -> str:
     match node:
         case ast.Constant(value=str(text)):
             return _FORMAT_FIELD.sub("*", text)
         case ast.JoinedStr(values=parts):
-            return re.sub(r"\*+", "*", "".join(map(build_pattern, parts)))
+            return re.sub(r"\*+", "*", "".join(patterns[part] for part in parts))
         case ast.BinOp(op=ast.Add(), left=left, right=right):
-            return re.sub(r"\*+", "*", build_pattern(left) + build_pattern(right))
+            return re.sub(r"\*+", "*", patterns[left] + patterns[right])
         case (
             ast.BinOp(op=ast.Mod(), left=template)
             | ast.Call(func=ast.Attribute(attr="format", value=template))
         ):
-            return build_pattern(template)
+            return patterns[template]
     return "*"
 
 
 def parse_nodes(source: bytes) -> list[ast.AST]:
     try:
         return list(ast.walk(ast.parse(source)))
-    except (SyntaxError, ValueError):
+    except (SyntaxError, ValueError, RecursionError):
         return []
 
 

@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from skyledger.pipeline import imports
+from skyledger.pipeline.generated_scripts import is_shell_script, mask_generated_paths
 
 MAX_SCRIPT_BYTES = 1 << 20
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".zsh", ".ksh", ".csh", ".tcsh", ".pl", ".R", ".jl", ".awk")
@@ -24,7 +25,9 @@ _ASSIGNMENT = re.compile(r"\b(\w+)=([^\s;&|]+)|\bfor\s+(\w+)\s+in\s+([^;\n]+)")
 _SOURCED_FILE = re.compile(
     r"(?:^|[;&|(){]|\b(?:if|then|else|do)\s)\s*(?:source|\.)\s+([^\s;&|)]+)", re.MULTILINE
 )
-_PYTHON_MODULE = re.compile(r"\s-m\s*(\w[\w.*]*)|python.*\s-m\s*(\*[\w.*]*)|\b(?:import|from)\s+([\w.]+)")
+_MAIN_MODULE = re.compile(r"\s-[bBdEIOPqsSuv]*m\s*(\w[\w.*]*)|python.*\s-[bBdEIOPqsSuv]*m\s*(\*[\w.*]*)")
+_PYTHON_PROGRAM = re.compile(r"(?:.*/)?python[\d.]*")
+_IMPORTED_MODULE = re.compile(r"\b(?:import|from)\s+([\w.]+)")
 # A pattern such as `*_*`, from the text of a message, would match unrelated scripts.
 _SCRIPT_WORD = re.compile(r"[^*]+|.*\.[A-Za-z]+|(?=.*/).*[A-Za-z].*")
 _CHANGES_SEARCH_PATH = re.compile(r"sys\.path|addsitedir|PYTHONPATH|\b(?:cd|pushd)\s")
@@ -70,9 +73,18 @@ class ScriptFinder:
         self.paths.add(path)
         text = imports.read_source(path, MAX_SCRIPT_BYTES).decode(errors="replace")
         if not imports.is_python_script(path):
-            self.add_shell_text(text, path.parent)
+            self.add_shell_text(
+                mask_generated_paths(text) if is_shell_script(path, text) else text, path.parent
+            )
             return
-        directories = self._add_words(_list_python_words(path), set(), path.parent, text)
+        strings = _list_python_strings(path)
+        words = {word for string in strings for word in _WORD.findall(string)}
+        directories = self._add_words(words, set(), path.parent, text)
+        if "sys.executable" in text or any(map(_PYTHON_PROGRAM.fullmatch, words)):
+            self._add_main_files(words, path.parent)
+        if main_modules := {name for string in strings for name in _list_main_modules(string)}:
+            # A subprocess may have any named directory as its working directory.
+            self._add_modules(main_modules, self._list_directories(words, path.parent))
         is_function = path in self._function_modules
         root, package = self._locate_package(path)
         patterns = set(imports.parse_computed_imports(path, package)) - ({"*"} if is_function else set())
@@ -95,8 +107,9 @@ class ScriptFinder:
             text = "\n".join([_EXPANSION.sub("*", text), *commands])
         sourced_words = {_VARIABLE.sub("*", word) for word in _list_sourced_words(text)}
         text = _VARIABLE.sub("*", text)
-        directories = self._add_words(set(_WORD.findall(text)), sourced_words, parent, text)
-        self._extend_search_path(set(map("".join, _PYTHON_MODULE.findall(text))), directories)
+        directories = self._add_words(words := set(_WORD.findall(text)), sourced_words, parent, text)
+        self._add_main_files(words, parent)
+        self._extend_search_path(_list_main_modules(text).union(_IMPORTED_MODULE.findall(text)), directories)
 
     def _add_words(self, words: set[str], sourced_words: set[str], parent: Path, text: str) -> set[Path]:
         """Return the directories that `text` may add to Python's search path."""
@@ -109,6 +122,12 @@ class ScriptFinder:
                 if is_code(path, self._directory):
                     self.add_file(path)
         return directories if _CHANGES_SEARCH_PATH.search(text) else set()
+
+    def _add_main_files(self, words: set[str], parent: Path) -> None:
+        """`python DIRECTORY` runs the directory's `__main__.py`."""
+        for directory in self._list_directories(words, parent) - {parent, *parent.parents}:
+            if _is_pipeline_file(path := directory / "__main__.py", self._directory):
+                self.add_file(path)
 
     def _list_directories(self, words: set[str], parent: Path) -> set[Path]:
         """A path may be joined from several words, and may start at any ancestor of its script."""
@@ -156,15 +175,25 @@ def _match_word(word: str, directories: Collection[Path]) -> Iterator[Path]:
                 yield from map(directory.joinpath, glob.glob("/".join(parts[index:]), root_dir=directory))
 
 
-def _list_python_words(path: Path) -> set[str]:
-    nodes = imports.parse_nodes(imports.read_source(path))
-    docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
+def _list_main_modules(command: str) -> set[str]:
+    """`python -m NAME` runs `NAME.__main__` if `NAME` is a package."""
     return {
-        word
-        for node in nodes
-        if node not in docstrings
-        for word in _WORD.findall(imports.build_pattern(node))
+        "".join(groups) + suffix for groups in _MAIN_MODULE.findall(command) for suffix in ("", ".__main__")
     }
+
+
+def _list_python_strings(path: Path) -> set[str]:
+    """Return the pattern of each expression, and a command line for each argument list and `run_module`."""
+    patterns = imports.build_patterns(nodes := imports.parse_nodes(imports.read_source(path)))
+    docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
+    strings = {patterns[node] for node in nodes if node not in docstrings}
+    for node in nodes:
+        match node:
+            case ast.List(elts=items) | ast.Tuple(elts=items):
+                strings.add("".join(f" {patterns[item]}" for item in items))
+            case ast.Call(func=ast.Name(id="run_module") | ast.Attribute(attr="run_module"), args=[name, *_]):
+                strings.add(f" -m {patterns[name]}")
+    return strings
 
 
 def _list_sourced_words(text: str) -> set[str]:

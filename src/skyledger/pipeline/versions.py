@@ -19,9 +19,9 @@ from skyledger.pipeline.command_files import (
     list_literal_paths,
     names_whole_directory,
 )
-from skyledger.pipeline.directory_changes import DirectorySnapshot
+from skyledger.pipeline.directory_changes import DirectorySnapshot, describe_wal_database
 from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script
-from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
 
@@ -50,14 +50,22 @@ def pin_pipeline(
 def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
     # The spec lists the imports, because a worker could not tell them from libraries once all are installed.
     modules: set[str] = set()
-    files, stages = list(spec.files), {}
+    stages: dict[str, StageSpec] = {}
+    files = list(spec.files)
     importlib.invalidate_caches()
+    script_imports = _find_script_imports(spec, directory)
     for key, stage in spec.stages.items():
         stage_modules = sorted(_find_stage_modules(spec, key, directory))
-        scripts = list(_list_script_imports(spec, key, directory)) if stage.command else []
+        scripts = script_imports[key]
         code = _find_files(spec, [key], set(stage_modules) - {stage.module_name}, scripts, directory)
         stage_files = stage.files
         if spec.code_digest_version >= 4:
+            # `find_stage_files` takes a command's import in `spec.files` for an undeclared one.
+            stage_files += tuple(name for name in spec.files if name in chain(*script_imports.values()))
+            if _can_unpickle_inputs(spec, key, directory):
+                names = [*script_imports["image"], *stages["image"].files]
+                image_files = _find_files(spec, (), (), names, directory)
+                stage_files += tuple(sorted(name for name in image_files if name.endswith(".py")))
             covered = code | _find_files(spec, (), (), spec.files + stage_files, directory)
             stage_files += _list_referenced_scripts(spec, key, set(covered.values()), directory)
         declared_files = _find_files(spec, (), (), spec.files + stage_files, directory)
@@ -77,8 +85,33 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
 
 
 def _find_stage_modules(spec: PipelineSpec, key: str, directory: Path | None) -> dict[str, Path]:
+    modules = _find_function_imports(spec, key, directory)
+    if _can_unpickle_inputs(spec, key, directory):
+        modules |= _find_function_imports(spec, "image", directory)
+    return modules
+
+
+def _find_function_imports(spec: PipelineSpec, key: str, directory: Path | None) -> dict[str, Path]:
     stage, version = spec.stages[key], spec.code_digest_version
     return {} if stage.command else imports.find_function_imports(stage.module_name, directory, version)
+
+
+def _find_script_imports(spec: PipelineSpec, directory: Path | None) -> dict[str, list[str]]:
+    return {
+        key: list(_list_script_imports(spec, key, directory)) if stage.command and directory else []
+        for key, stage in spec.stages.items()
+    }
+
+
+def _can_unpickle_inputs(spec: PipelineSpec, key: str, directory: Path | None) -> bool:
+    """Unpickling imports the image stage's modules, whose code can change without changing an input."""
+    if key != "patch" or spec.code_digest_version < 4:
+        return False
+    paths = list(_find_function_imports(spec, key, directory).values())
+    if spec.patch.command and directory:
+        names = chain(_list_command_paths(spec, key, directory), _list_script_imports(spec, key, directory))
+        paths += map(directory.joinpath, names)
+    return any(map(imports.can_unpickle, paths))
 
 
 def _list_referenced_scripts(
@@ -106,6 +139,8 @@ def check_site_scripts(spec: PipelineSpec, code: "InstalledCode", directory: Pat
     for key, stage in spec.stages.items():
         if stage.command and directory and spec.code_digest_version >= 4:
             paths = set(chain(*find_stage_files(spec, key, directory)))
+            # `_pin_stages` adds lock files to `spec.files` without following their references.
+            paths -= {directory / item.environment for item in spec.stages.values() if item.environment}
             paths.update(directory / name for name in _list_referenced_scripts(spec, key, paths, directory))
             if extra_paths := paths - set(code.files.values()):
                 raise CodeMismatchError(
@@ -164,6 +199,9 @@ class InstalledCode:
             raise CodeMismatchError(
                 f"the installed code has digest {digest[:12]}, but pipeline version "
                 f"{self._spec.version!r} has code_digest {self._spec.code_digest[:12]}"
+                + describe_wal_database(
+                    (path for name, path in files.items() if f"{name}-shm" in files), whole_directories
+                )
             )
         if changed_path:
             raise FileVersionError(
@@ -172,6 +210,7 @@ class InstalledCode:
         if changed_directory := self._directories.find_changed_path():
             raise FileVersionError(
                 f"the pipeline's directory or link {changed_directory} was replaced, or its entries changed"
+                + describe_wal_database(files.values(), whole_directories & {changed_directory})
             )
         self.files, self._snapshot, self._directories = files, snapshot, directories
 
@@ -206,10 +245,7 @@ def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Pat
 def find_stage_files(spec: PipelineSpec, key: str, directory: Path | None) -> tuple[list[Path], list[Path]]:
     """Return the files that the `code_digest` of a pinned stage covers, and those of its `files_digest`."""
     stage = spec.stages[key]
-    scripts = {
-        name: set(_list_script_imports(spec, name, directory) if item.command and directory else ())
-        for name, item in spec.stages.items()
-    }
+    scripts = _find_script_imports(spec, directory)
     modules = _find_stage_modules(spec, key, directory)
     other_modules = {item.module_name for item in spec.stages.values()} - {stage.module_name}
     covered_modules = modules.keys() & other_modules.union(spec.imported_modules)
