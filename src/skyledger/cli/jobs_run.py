@@ -132,7 +132,9 @@ async def _run_from_cluster(
         check_permission(stage_name, pipeline.stages[stage_name], site.allowed_pipelines)
         directory = None if site.pipeline_path is None else cluster_path.parent / site.pipeline_path
     loaded = await _import_stage(pipeline, stage_name, directory, uses_debugger)
-    return await run_job(expander, loaded, job, client.site, ClusterInputs(client, outline.name))
+    source = ClusterInputs(client, outline.name)
+    allow_distant_rows = config.policy.allow_distant_rows if config else outline.allow_distant_rows
+    return await run_job(expander, loaded, job, client.site, source, allow_distant_rows=allow_distant_rows)
 
 
 async def _import_stage(

@@ -102,6 +102,10 @@ class Camera:
         return float(compute_lengths(self.corner_vectors - self.center_vectors[:, None]).max())
 
     @cached_property
+    def detector_diameter_deg(self) -> float:
+        return 2 * math.degrees(2 * math.asin(self.detector_radius / 2))
+
+    @cached_property
     def max_edge_length(self) -> float:
         return float(compute_lengths(compute_edges(self.corner_vectors)).max())
 

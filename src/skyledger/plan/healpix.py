@@ -32,6 +32,10 @@ def compute_cell_side(order: int) -> float:
     return math.sqrt(math.pi / 3) / (1 << order)
 
 
+def compute_cell_radius_deg(order: int) -> float:
+    return math.degrees(MAX_CELL_RADIUS * compute_cell_side(order))
+
+
 def encode_cells(face: ArrayLike, x: ArrayLike, y: ArrayLike, order: int) -> NDArray[np.int64]:
     cells = _spread_bits(x, order) | (_spread_bits(y, order) << 1)
     return cells | (np.asarray(face, np.int64) << (2 * order))

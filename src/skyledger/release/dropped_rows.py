@@ -15,7 +15,7 @@ from skyledger.formats.columns import convert_to_numpy, get_null_mask
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.rows_header import Records
 from skyledger.plan.arrays import BoolArray, FloatArray
-from skyledger.plan.healpix import MAX_CELL_RADIUS, compute_cell_side, compute_centers
+from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.plan import decode_plan
 from skyledger.plan.sphere import compute_unit_vectors, quantize_angles
 from skyledger.protocol.release import COUNT_PATCH_ROWS, AcceptedBlock, BuildRequest
@@ -44,8 +44,7 @@ async def check_dropped_rows(stores: StoreClient, request: BuildRequest, encoded
     parts = await scan_manifests(stores, COUNT_PATCH_ROWS, blocks, request.stale_sites)
     plan = await asyncio.to_thread(decode_plan, encoded_plan)
     # The largest distance between the centres of two patches that share an image.
-    detector_radius_deg = math.degrees(2 * math.asin(plan.camera.detector_radius / 2))
-    radius_deg = 2 * (detector_radius_deg + _compute_cell_radius_deg(plan.patch_order))
+    radius_deg = plan.camera.detector_diameter_deg + 2 * compute_cell_radius_deg(plan.patch_order)
     counts = np.frombuffer(b"".join(parts), COUNTS_DTYPE)
     lost_count = await asyncio.to_thread(count_lost_rows, counts, plan.patch_order, radius_deg)
     if lost_count > kept_count:
@@ -81,7 +80,7 @@ def count_lost_rows(counts: Records, order: int, radius_deg: float) -> int:
     kept_dec = np.degrees(np.arcsin(kept_vectors[:, 2]))
     depth = min(_GROUP_DEPTH, order)
     starts = np.unique(emptied["patch"] >> 2 * depth, return_index=True)[1]
-    search_deg, lost_count = radius_deg + 2 * _compute_cell_radius_deg(order - depth), 0
+    search_deg, lost_count = radius_deg + 2 * compute_cell_radius_deg(order - depth), 0
     for start, stop in pairwise([*starts, len(emptied)]):
         dec = math.degrees(math.asin(vectors[start, 2]))
         first, last = kept_dec.searchsorted([dec - search_deg, dec + search_deg])
@@ -100,10 +99,6 @@ def _is_within(vectors: FloatArray, other_vectors: FloatArray, radius_deg: float
     return vectors @ other_vectors.T >= (
         math.cos(math.radians(radius_deg)) if radius_deg < 180 else -math.inf
     )
-
-
-def _compute_cell_radius_deg(order: int) -> float:
-    return math.degrees(MAX_CELL_RADIUS * compute_cell_side(order))
 
 
 def _encode_counts(contents: bytes) -> bytes:

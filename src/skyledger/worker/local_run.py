@@ -57,7 +57,13 @@ def configure_stage(stage: Stage, *, uses_debugger: bool) -> Stage:
 
 
 async def run_job(
-    expander: PlanExpander, pipeline: Pipeline, job: JobRef, site: str, source: ClusterInputs | None = None
+    expander: PlanExpander,
+    pipeline: Pipeline,
+    job: JobRef,
+    site: str,
+    source: ClusterInputs | None = None,
+    *,
+    allow_distant_rows: bool = False,
 ) -> Results:
     """`pipeline` has only the job's stage. A patch job needs `source`."""
     (stage,) = pipeline.stages.values()
@@ -72,6 +78,7 @@ async def run_job(
         inputs=[],
         is_urgent=False,
         resources=resources,
+        allow_distant_rows=allow_distant_rows,
     )
     lease = LeaseState(grant, pipeline.spec, 0.0)
     preparer = LeasePreparer(expander.plan, expander, site, partial(_locate_inputs, source))

@@ -14,7 +14,7 @@ from skyledger.pipeline.inputs import InputTable, PatchInputs
 from skyledger.pipeline.planned_jobs import build_image_batch, build_planned_batch
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
-from skyledger.plan.healpix import compute_centers
+from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.plan import Plan
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.worker.leases import LeaseState
@@ -117,4 +117,6 @@ class LeasePreparer:
             lease.pipeline.get_parameters("patch"),
             lease.pipeline.patch.external_inputs,
         )
+        if not grant.allow_distant_rows:
+            batch.input_radius_deg = plan.camera.detector_diameter_deg + compute_cell_radius_deg(batch.order)
         return batch, LeaseInputs(locations, groups, columns, shard.block[images].astype(np.int64))

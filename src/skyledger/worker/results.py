@@ -20,9 +20,10 @@ from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
-from skyledger.specs.pipeline import StageSpec
+from skyledger.specs.pipeline import REFERENCE_COLUMN, StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
+from skyledger.worker.positions import validate_positions
 
 _SIZE = struct.Struct("q")
 
@@ -151,13 +152,23 @@ class ResultConverter:
         assert isinstance(self.batch, PatchBatch)
         if row in results.failures or row in results.exclusions:
             return {}
-        patch, order, name = self.batch.patch.item(results.indexes[row]), self.batch.order, CATALOG_OUTPUT
+        index = results.indexes.item(row)
+        patch, order, name = self.batch.patch.item(index), self.batch.order, CATALOG_OUTPUT
+        cone = self.batch.ra[index], self.batch.dec[index], self.batch.input_radius_deg
         try:
             catalog = self._cast_table(name, tables[name][row])
             leaves = {name: encode_leaf(catalog, patch, order)}
+            if catalog.num_rows and not leaves[name].row_count:
+                validate_positions(catalog, *cone)
             for name in self.config.tables:
                 table = self._cast_table(name, tables[name][row])
                 leaves[name] = encode_table_leaf(table, catalog, patch, order)
+                if (
+                    table.num_rows
+                    and not leaves[name].row_count
+                    and REFERENCE_COLUMN not in table.schema.names
+                ):
+                    validate_positions(table, *cone)
         except (ValueError, pa.ArrowException) as error:
             results.add_error(row, OutputError(f"output {name!r}: {error}"))
             return {}

@@ -93,6 +93,7 @@ class QueryHandler:
             published,
             campaign.spec.list_origins(),
             campaign.spec.key_columns,
+            campaign.spec.policy.allow_distant_rows,
         )
 
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
