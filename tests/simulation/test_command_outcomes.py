@@ -7,14 +7,16 @@ import pytest
 from pyroaring import BitMap
 
 from skyledger import ExcludeJob
+from skyledger.client.ancestors import read_ancestry
 from skyledger.client.jobs import ExclusionCounts, JobsClient
 from skyledger.client.outputs import find_output
-from skyledger.client.supersession import save_done_work
+from skyledger.client.supersession import commit_submission, save_done_work
 from skyledger.config.campaign import Policy
 from skyledger.ledger.view import STALE_AFTER_S
-from skyledger.net.rpc import RpcError
-from skyledger.protocol.control import COMMIT_ACTION, Cancel, Pause, Prune
-from skyledger.protocol.operator import SUBMIT_CAMPAIGN
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.control import COMMIT_ACTION, Cancel, Pause, Prune, Resume
+from skyledger.protocol.operator import PUBLISH_RELEASE, SUBMIT_CAMPAIGN
+from skyledger.protocol.sites import CONFIRM_FILES
 from skyledger.release.candidate import load_release_root
 from skyledger.release.publish import check_release, publish_release
 from skyledger.release.waiting import publish_when_complete
@@ -87,6 +89,65 @@ async def test_refused_supersession_keeps_a_concurrent_pause(cluster):
     assert client.change_count == 0
 
 
+@simulate_cluster(worker_count=0)
+async def test_resume_after_the_count_of_done_jobs_refuses_the_supersession(cluster):
+    async def resume_and_create(request):
+        for action in (Resume(), Pause()):
+            await cluster.operators[WESTHAVEN].commit_action(CAMPAIGN, action)
+        await create_campaign(request)
+
+    await cluster.submit_campaign()
+    client, config = cluster.operators[LYRA], cluster.settings.build_campaign_config("dr2")
+    ancestry = await read_ancestry(client, config, supersedes=True)
+    request, contents = await client.build_submission(config, cluster.plan, ancestry)
+    await client.upload_plan(request.spec.plan, contents)
+    create_campaign = client.create_campaign
+    with (
+        mock.patch.object(client, "create_campaign", resume_and_create),
+        pytest.raises(InputError, match="was resumed after"),
+    ):
+        await commit_submission(client, request, None, print)
+    assert [item.state for item in await client.list_campaigns()] == ["paused"]
+    assert await commit_submission(client, request, None, print) == 0
+    assert (await client.get_status(CAMPAIGN)).state == "superseded"
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST)
+async def test_timeout_during_a_publication_has_exit_code_1(cluster):
+    client = cluster.operators[LYRA]
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    cluster.fabric.refusals.append((lambda event: event.method is CONFIRM_FILES, ErrorCode.EXPIRED))
+    with pytest.raises(SkyledgerError, match="timeout of 3 s") as error:
+        async with client.report_partial_effect():
+            await publish_when_complete(client, CAMPAIGN, print, timeout_s=3)
+    cluster.fabric.refusals.clear()
+    await cluster.wait_until(lambda: cluster.campaign.release, "the request commits the release")
+    assert error.value.exit_code == 1
+
+
+@simulate_cluster(worker_count=0)
+async def test_refusal_has_exit_code_3_only_if_no_earlier_request_can_publish(cluster):
+    async def get_exit_code(reason):
+        with pytest.raises(SkyledgerError, match=reason) as error:
+            async with client.report_partial_effect():
+                await publish_release(client, CAMPAIGN)
+        return error.value.exit_code
+
+    client = cluster.operators[LYRA]
+    await cluster.submit_campaign()
+    cluster.find_leader(LYRA).kill()  # The client's next call goes to a dead node.
+    assert await get_exit_code("not accepted") == 3
+    failures = iter([True])
+    cluster.fabric.refusals.append(
+        (lambda event: event.method is PUBLISH_RELEASE and next(failures, False), ErrorCode.EXPIRED)
+    )
+    assert await get_exit_code("not accepted") == 1
+    await client.commit_action(CAMPAIGN, Cancel())
+    assert await get_exit_code("cancelled") == 3
+
+
 @pytest.mark.slow
 @simulate_cluster(policy=NO_FENCING, pipeline={"job_seconds": 1.0})
 async def test_discard_limit_covers_the_unreported_jobs_of_a_cut_off_site(cluster):
@@ -98,10 +159,10 @@ async def test_discard_limit_covers_the_unreported_jobs_of_a_cut_off_site(cluste
         async with save_done_work(client, CAMPAIGN, None, print):
             pytest.fail("the loss was not confirmed")
     await client.commit_action(CAMPAIGN, Pause())
-    async with save_done_work(client, CAMPAIGN, 1 << 40, print) as max_job_count:
+    async with save_done_work(client, CAMPAIGN, 1 << 40, print) as bound:
         lost_job_count = count_done_jobs(cluster) - cluster.campaign.count_accepted_jobs()
-    assert 0 < lost_job_count <= max_job_count
-    with pytest.raises(InputError, match=f"--discard-done {max_job_count}$"):
+    assert 0 < lost_job_count <= bound.job_count
+    with pytest.raises(InputError, match=f"--discard-done {bound.job_count}$"):
         async with save_done_work(client, CAMPAIGN, lost_job_count - 1, print):
             pytest.fail("the limit was exceeded")
 

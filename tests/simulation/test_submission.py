@@ -122,9 +122,9 @@ async def test_supersession_saves_finished_blocks_and_counts_the_other_done_jobs
         assert not cluster.find_leader(LYRA).node.registry.ledger.campaigns["a"].awaits_supersession
         await client.commit_action("a", Resume())
     cluster.pipeline.failing_jobs = {}
-    async with save_done_work(client, "a", lost_job_count, print) as discarded_job_count:
+    async with save_done_work(client, "a", lost_job_count, print) as bound:
         jobs = await run_campaign(cluster, "b", plan, reuse_from="a")
-    assert discarded_job_count == lost_job_count == sum(len(key) == 2 for key in jobs - images)
+    assert bound.job_count == lost_job_count == sum(len(key) == 2 for key in jobs - images)
 
 
 @simulate_cluster(**FAST)

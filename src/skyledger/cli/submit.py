@@ -1,7 +1,6 @@
 """`skyledger submit`."""
 
 import asyncio
-import contextlib
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -25,7 +24,7 @@ from skyledger.client.path_columns import list_undeclared_columns
 from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
 from skyledger.client.reuse_review import find_reuse_warnings
 from skyledger.client.succession import Ancestry
-from skyledger.client.supersession import save_done_work
+from skyledger.client.supersession import commit_submission
 from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.row_access import find_accessed_columns
@@ -85,13 +84,9 @@ def submit_campaign(
                 return campaign.total_job_count, 0
         _, plan, request, contents = await prepare_submission(client)
         await client.upload_plan(request.spec.plan, contents)
-        superseded = request.succession.supersedes
-        async with (
-            save_done_work(client, superseded, max_discarded_job_count, print_diagnostic)
-            if superseded
-            else contextlib.nullcontext(0)
-        ) as discarded_job_count:
-            await client.create_campaign(request)
+        discarded_job_count = await commit_submission(
+            client, request, max_discarded_job_count, print_diagnostic
+        )
         return sum(plan.graph.job_counts), discarded_job_count
 
     if is_dry_run:

@@ -7,7 +7,7 @@ import os
 import time
 import uuid
 from collections.abc import AsyncIterator
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -37,7 +37,7 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CampaignSpec
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import get_time
-from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
 
 # Modules that import numpy or pyarrow are imported on use, so that `status` starts quickly.
 if TYPE_CHECKING:
@@ -82,6 +82,7 @@ class OperatorClient:
         self.cluster = cluster
         self._network = network
         self.change_count = 0  # The requests that took effect, or whose outcome is unknown.
+        self._unanswered_publication_count = 0  # Each such request may still commit a release.
         self._registries = {
             site: LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)) for site in cluster.sites
         }
@@ -129,9 +130,17 @@ class OperatorClient:
 
     @contextlib.asynccontextmanager
     async def report_partial_effect(self) -> AsyncIterator[None]:
-        """Exit code 2 promises that a command had no effect, so replace it after any change."""
+        """Exit codes 2 and 3 promise that a command has no effect, so replace them if it may have one."""
         try:
             yield
+        except ReleaseRefusedError as error:
+            if self._unanswered_publication_count:
+                summary = (
+                    "a publication request has an unknown outcome, so the release may still be published; "
+                    "see `skyledger status`, or repeat the command:"
+                )
+                raise SkyledgerError("\n  ".join([summary, *error.reasons])) from error
+            raise
         except SkyledgerError as error:
             if error.exit_code == InputError.exit_code and self.change_count:
                 raise SkyledgerError(
@@ -319,4 +328,22 @@ class OperatorClient:
     async def request_publication(self, campaign: str, *, is_check_only: bool) -> operator.PublishReply:
         """After an `RpcError` the result is unknown."""
         request = operator.PublishRequest(campaign, is_check_only, get_operator_name())
-        return await self.call_leader(operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S)
+        send_request = partial(
+            self.call_leader, operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S
+        )
+        if is_check_only:
+            return await send_request()
+        # This query also finds the leader, so that a dead node or a follower gets no publication request.
+        if (await self.get_status(campaign)).state in ("cancelled", "superseded"):
+            self._unanswered_publication_count = 0  # The ledger refuses them all.
+            return await send_request()
+        self._unanswered_publication_count += 1
+        try:
+            reply = await send_request(timeout_s=0)  # One attempt: a retry's reply says nothing about it.
+        except RpcError as error:
+            if error.code not in RETRYABLE_CODES:
+                raise
+            await asyncio.sleep(error.retry_after_s)
+            return await send_request()
+        self._unanswered_publication_count -= 1
+        return reply

@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.control import Pause, PrepareSupersession, Resume
-from skyledger.protocol.operator import Status
+from skyledger.protocol.control import Action, LedgerEvent, Pause, PrepareSupersession, Resume
+from skyledger.protocol.operator import Status, SubmitRequest
 from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError
 
@@ -16,25 +19,47 @@ POLL_INTERVAL_S = 0.25
 PROGRESS_TIMEOUT_S = 60.0
 
 
+class LossBound(NamedTuple):
+    job_count: int  # At most this many done jobs are unaccepted, until the campaign is resumed.
+    resume_count: int | None  # See `CreateCampaign`.
+
+
+async def commit_submission(
+    client: OperatorClient,
+    request: SubmitRequest,
+    max_discarded_job_count: int | None,
+    notify: Callable[[str], None],
+) -> int:
+    """Create the campaign of `request`, and return an upper bound on the done jobs that this discards."""
+    if not (campaign := request.succession.supersedes):
+        await client.create_campaign(request)
+        return 0
+    async with save_done_work(client, campaign, max_discarded_job_count, notify) as bound:
+        await client.create_campaign(replace(request, resume_count=bound.resume_count))
+    return bound.job_count
+
+
 @contextlib.asynccontextmanager
 async def save_done_work(
     client: OperatorClient, campaign: str, max_discarded_job_count: int | None, notify: Callable[[str], None]
-) -> AsyncIterator[int]:
+) -> AsyncIterator[LossBound]:
     """Pause `campaign`, wait for its finished blocks, and yield a bound on its unaccepted done jobs.
 
     Raise `InputError` if that bound is not confirmed. The pause is undone unless the body succeeds.
     """
     status = await client.get_status(campaign)
     if status.accepted_job_count == status.total_job_count:
-        yield 0
+        yield LossBound(0, None)
         return
     was_paused = status.state == "paused"
     change_count = client.change_count
     notify(f"pausing campaign {campaign} until its finished blocks are accepted")
     try:
         await client.commit_action(campaign, PrepareSupersession(), "submit --supersede")
-        was_paused = await _has_operator_pause(client, campaign)  # One may have followed `status`.
-        yield _confirm_loss(await _wait_for_acceptance(client, campaign), max_discarded_job_count)
+        actions = [record.action for record in (await client.get_records(campaign)).actions]
+        was_paused = _has_operator_pause(actions)  # One may have followed `status`.
+        job_count = _confirm_loss(await _wait_for_acceptance(client, campaign), max_discarded_job_count)
+        yield LossBound(job_count, _count_resumes_before_preparation(actions))
     except BaseException:
         try:
             with contextlib.suppress(InputError):  # Another command has already replaced the pause.
@@ -47,9 +72,13 @@ async def save_done_work(
         raise
 
 
-async def _has_operator_pause(client: OperatorClient, campaign: str) -> bool:
-    actions = (record.action for record in reversed((await client.get_records(campaign)).actions))
-    return next((action == Pause() for action in actions if isinstance(action, Pause | Resume)), False)
+def _has_operator_pause(actions: list[Action | LedgerEvent]) -> bool:
+    return next((action == Pause() for action in actions[::-1] if isinstance(action, Pause | Resume)), False)
+
+
+def _count_resumes_before_preparation(actions: list[Action | LedgerEvent]) -> int:
+    indexes = [index for index, action in enumerate(actions) if action == PrepareSupersession()]
+    return actions[: max(indexes, default=0)].count(Resume())
 
 
 async def _wait_for_acceptance(client: OperatorClient, campaign: str) -> Status:

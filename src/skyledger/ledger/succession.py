@@ -4,17 +4,20 @@ from skyledger.ledger.actions import find_invalid_jobs
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.ledger.state import Ledger
-from skyledger.protocol.control import ExcludeJobs
+from skyledger.protocol.control import ExcludeJobs, Resume
 from skyledger.protocol.ledger import CreateCampaign
 
 
 def find_creation_refusal(ledger: Ledger, command: CreateCampaign) -> str | None:
     latest, succession = ledger.latest_campaign, command.succession
-    if latest is not None and not latest.is_closed and succession.supersedes != latest.name:
-        return (
-            f"campaign {latest.name!r} is not yet published or cancelled; "
-            "`skyledger submit --supersede` closes it and keeps its accepted results"
-        )
+    if latest is not None and not latest.is_closed:
+        if succession.supersedes != latest.name:
+            return (
+                f"campaign {latest.name!r} is not yet published or cancelled; "
+                "`skyledger submit --supersede` closes it and keeps its accepted results"
+            )
+        if command.resume_count not in (None, sum(record.action == Resume() for record in latest.actions)):
+            return f"campaign {latest.name!r} was resumed after its done jobs were counted; submit again"
     if command.campaign_count not in (0, len(ledger.campaigns)):
         return "another campaign was created during the submission, and may reject results; submit again"
     for name, action_count in succession.exclusion_counts.items():

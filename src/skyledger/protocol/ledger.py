@@ -40,6 +40,8 @@ class CreateCampaign(Message, frozen=True, tag="create"):
     # The number of campaigns whose `rerun` rules the submitter has read (R18.5). 0 without sources.
     campaign_count: Annotated[int, AddedIn(3)] = 0
     request_id: Annotated[bytes, AddedIn(4)] = b""  # See `CommitAction`.
+    # The superseded campaign's `Resume` actions before its `PrepareSupersession`. None without that pause.
+    resume_count: Annotated[int | None, AddedIn(4)] = None
 
 
 class CheckpointBlock(Message, frozen=True):

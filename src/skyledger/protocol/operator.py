@@ -30,6 +30,7 @@ class SubmitRequest(Message, frozen=True):
     succession: Succession = Succession()
     campaign_count: int = 0  # See `CreateCampaign`.
     request_id: bytes = b""
+    resume_count: int | None = None  # See `CreateCampaign`.
 
 
 class CampaignQuery(Message, frozen=True):

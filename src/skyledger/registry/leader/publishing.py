@@ -72,7 +72,12 @@ class Publisher:
             )
         decision = await self._link.commit_operator_command(
             CreateCampaign(
-                request.spec, request.owners, request.succession, request.campaign_count, request.request_id
+                request.spec,
+                request.owners,
+                request.succession,
+                request.campaign_count,
+                request.request_id,
+                request.resume_count,
             )
         )
         if decision.refusal:
