@@ -41,6 +41,8 @@ def test_bug_is_fixed(script):
             [*UNSHARE_COMMAND, *command], cwd=directory, env=environment, capture_output=True, text=True
         )
     output = f"{result.stderr[-1000:]}{result.stdout[-1000:]}"
+    if result.returncode == 1 and "expected " not in result.stdout:
+        pytest.fail(f"the script crashed without a verdict: {output}")
     if result.returncode not in (0, 1):
         pytest.skip(f"the script did not reach its check, and exited with {result.returncode}: {output}")
     assert result.returncode == 0, output

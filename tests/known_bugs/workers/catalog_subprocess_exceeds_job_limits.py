@@ -6,7 +6,8 @@ Each catalog is then read by a new interpreter.
 The control has no thread.
 """
 
-from support import IMAGE_FUNCTION, IS_CONTROL, PATCH_KEYS, check_completion, run_check
+from pipelines import IMAGE_FUNCTION, PATCH_KEYS, check_completion
+from support import IS_CONTROL, run_check
 
 MODULE = f"""
     import threading

@@ -4,7 +4,8 @@
 pandas makes a `RangeIndex` of evenly spaced ids. The control's ids are unevenly spaced.
 """
 
-from support import IMAGE_FUNCTION, IS_CONTROL, PATCH_FUNCTION, check_completion, run_check
+from pipelines import IMAGE_FUNCTION, PATCH_FUNCTION, check_completion
+from support import IS_CONTROL, run_check
 
 MODULE = f"""
     import pandas as pd

@@ -5,7 +5,8 @@ The script redirects its stdout to an output, and kills its watchdog subshell be
 `sleep` remains, and has inherited the descriptor. The control redirects the subshell to /dev/null.
 """
 
-from support import IMAGE_COMMAND, IS_CONTROL, PATCH_FUNCTION, check_completion, run_check
+from pipelines import IMAGE_COMMAND, PATCH_FUNCTION, check_completion
+from support import IS_CONTROL, run_check
 
 SCRIPT = f"""
     #!/bin/bash

@@ -5,7 +5,8 @@ child".
 The module reads that variable on import. The control has a default.
 """
 
-from support import IMAGE_FUNCTION, IS_CONTROL, PATCH_FUNCTION, check_completion, run_check
+from pipelines import IMAGE_FUNCTION, PATCH_FUNCTION, check_completion
+from support import IS_CONTROL, run_check
 
 MODULE = f"""
     import os

@@ -5,7 +5,8 @@ The function runs a shell script that ends its background processes with `trap "
 The control's trap signals only `$(jobs -p)`.
 """
 
-from support import IMAGE_FUNCTION, IS_CONTROL, PATCH_FUNCTION, check_completion, run_check
+from pipelines import IMAGE_FUNCTION, PATCH_FUNCTION, check_completion
+from support import IS_CONTROL, run_check
 
 FILES = {
     "images.py": """
