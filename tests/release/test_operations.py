@@ -134,7 +134,11 @@ def test_results_of_a_version_that_the_audit_log_lacks_fail(plan, monkeypatch):
         lambda outcomes, **options: build_completion(outcomes, **options | {"pipeline": update}),
     )
     campaign = campaigns.FakeCampaign(plan)
-    assert "pipeline_version '2'" in list_problems(campaign)[0]
+    with pytest.raises(ReleaseRefusedError, match="pipeline version '2'"):
+        list_problems(campaign)
+    with monkeypatch.context() as earlier_build:
+        earlier_build.setattr("skyledger.release.building._check_versions", lambda _: None)
+        assert "pipeline_version '2'" in list_problems(campaign)[0]
     campaign.actions = [build_record(UpdatePipeline(update))]
     assert list_problems(campaign) == []
 
