@@ -10,3 +10,6 @@ changes while they are killed, the attempt fails and names the file. A process t
 **Tests.** The two tests of background writers in `tests/worker/test_suspect_outcomes.py`.
 
 **Cost.** 0.2 s for a command that leaves a process behind.
+
+**Open regression.** An independent tester (a model) of the fix showed that an idle `sleep` that inherited an output fails the attempt too
+(`tests/known_bugs/workers/idle_process_with_inherited_output_fails_job.py`). A truncated output was worse, so the fix stays.

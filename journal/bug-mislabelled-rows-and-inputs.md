@@ -13,3 +13,6 @@ Test: `test_range_index_that_may_predate_a_sort_is_refused`.
 A Parquet file keeps its range index. `DataFrame.to_parquet` writes those files, and pandas reads them the same way.
 
 **Cost.** A function that returns such a table unsorted needs that argument too.
+
+**Open.** An independent tester (a model) published wrong ids from a Parquet file of a sorted Arrow table (`tests/known_bugs/test_pipelines.py`).
+Such a file has the same metadata as one from `DataFrame.to_parquet`, so refusing it would refuse those too.

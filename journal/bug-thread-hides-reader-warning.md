@@ -14,3 +14,6 @@ A per-thread `warnings.filters` was rejected, because `simplefilter` changes the
 **Test.** `tests/worker/test_output_files.py`.
 
 **Cost.** One interpreter start, with the reader's imports, for each such file.
+
+**Open regression.** An independent tester (a model) of the fix showed that the reader's start counts against `timeout_s`, and that an async FITS campaign took 38 s instead of 11 s
+(one run each). One reader process should be reused (`tests/known_bugs/workers/catalog_subprocess_exceeds_job_limits.py`).

@@ -210,7 +210,8 @@ def test_bad_camera_is_rejected_with_its_cause(tmp_path, text, message):
     ],
 )
 def test_public_exposure_tables_are_read(file_name, exposure_count, detector_count, column_count):
-    survey = load_file(DATA_DIRECTORY / "pointings" / file_name, "lsstcam" if "hits" in file_name else None)
+    camera_name = "lsstcam" if "hits" in file_name else None
+    survey = load_file(DATA_DIRECTORY / "pointings" / file_name, camera_name, has_rotation=not camera_name)
     assert len(survey.exposures) == exposure_count
     assert survey.camera.detector_count == detector_count
     assert len(survey.table.columns) == column_count
