@@ -11,4 +11,4 @@ that loses all links inside its site keeps its quorum from the other two, and no
 
 **Tests.** The cases `select_link_to_ledger_leader` and `select_local_links_of_ledger_leader` of `tests/simulation/test_handover.py`.
 
-**Cost.** That of the rule. One cut link may move both leaders.
+**Cost.** That of the rule.

@@ -102,9 +102,9 @@ class Connection:
         return list(chain(*hops)) if all(hops) else None
 
     def _flush_backlog(self, direction: int) -> None:
-        backlog = self._backlogs[direction]
+        backlog, names = self._backlogs[direction], (self.client.name, self.target)
         while backlog and (route := self._find_route(direction)):
-            self._fabric.topology.transmit_frame(self._streams[direction], route, *backlog.popleft())
+            self._fabric.topology.transmit_frame(self._streams[direction], route, names, *backlog.popleft())
 
     def _deliver_frame(self, deliver: Callable[[], None]) -> None:
         if not self._drops_in_flight:

@@ -81,6 +81,7 @@ class Topology:
         self.links: defaultdict[SitePair, _Link] = defaultdict(_Link)
         self.cut_times: dict[SitePair, float] = {}
         self.isolated_sites: set[str] = set()
+        self.extra_delays_s: dict[frozenset[str], float] = {}  # One way, by the names of both processes.
         self.byte_counts: Counter[SitePair] = Counter()
 
     def find_route(self, source: str, target: str) -> Route | None:
@@ -91,11 +92,13 @@ class Topology:
         routes = (list(itertools.pairwise((source, site, target))) for site in self._sites)
         return next((route for route in routes if all(map(self._is_link_up, route))), None)
 
-    def transmit_frame(self, stream: Stream, route: Route, size: int, deliver: Callable[[], None]) -> None:
+    def transmit_frame(
+        self, stream: Stream, route: Route, names: tuple[str, str], size: int, deliver: Callable[[], None]
+    ) -> None:
         """Call `deliver` after `size` bytes have passed the slowest link of `route` and all its delays."""
 
         def propagate_frame() -> None:
-            arrival = get_time()
+            arrival = get_time() + self.extra_delays_s.get(frozenset(names), 0.0)
             for source, target in route:
                 self.byte_counts[source, target] += size
                 if source == target:

@@ -143,7 +143,8 @@ class Socket(asyncio.Transport):
         while segments and (
             route := fabric.find_route(self.endpoint, self.peer.endpoint, is_client=self.is_client)
         ):
-            fabric.topology.transmit_frame(self._stream, route, *segments.popleft())
+            names = (self.endpoint.name, self.peer.endpoint.name)
+            fabric.topology.transmit_frame(self._stream, route, names, *segments.popleft())
         if self._is_closed and not segments:
             fabric.sockets.pop(self, None)
 

@@ -8,6 +8,7 @@ import pytest
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.node import leadership
 from skyledger.protocol.leadership import PROBE_ROUTE, TAKE_LEADERSHIP
 from skyledger.protocol.records import MoveReason
 from skyledger.registry.spool import RowSpool
@@ -114,6 +115,85 @@ def test_campaign_is_published_while_links_of_a_leader_are_cut(
     run_script(script, has_finite_capacity=has_finite_capacity)
 
 
+async def delay_links(cluster, sources, targets, delay_s):
+    """Raise the one-way delay to `delay_s` gradually, so that no connection times out."""
+    pairs = [frozenset((source.name, target.name)) for source, target in itertools.product(sources, targets)]
+    for step in range(1, 21):
+        cluster.fabric.topology.extra_delays_s.update(dict.fromkeys(pairs, delay_s * step / 20))
+        await asyncio.sleep(0.5)
+
+
+def list_local_stores(cluster):
+    return cluster.list_hosts(LYRA, Role.STORE)
+
+
+@pytest.mark.parametrize("has_finite_capacity", [False, pytest.param(True, marks=SLOW)])
+@pytest.mark.parametrize("delay_s", [1.0, pytest.param(1.5, marks=SLOW), pytest.param(4.0, marks=SLOW)])
+@pytest.mark.parametrize("list_targets", [list_remote_hosts, pytest.param(list_local_stores, marks=SLOW)])
+def test_leader_with_delayed_links_hands_over(list_targets, delay_s, has_finite_capacity):
+    async def script(cluster):
+        await wait_for_leaders(cluster)
+        leader = cluster.find_leader(LYRA)
+        await delay_links(cluster, [leader], list_targets(cluster), delay_s)
+        await asyncio.sleep(20)
+        assert cluster.find_leader(LYRA) not in (None, leader)
+
+    run_script(script, worker_count=0, has_finite_capacity=has_finite_capacity)
+
+
+@SLOW
+@pytest.mark.parametrize("delay_s", [0.625, 0.725, 1.0, 4.0])
+def test_shared_delay_causes_no_election(delay_s):
+    async def script(cluster):
+        await wait_for_leaders(cluster)
+        group = cluster.find_leader(LYRA).node.registry_group
+        term, hosts = group.term, cluster.list_hosts(LYRA)
+        await delay_links(cluster, hosts, list_remote_hosts(cluster), delay_s)
+        await asyncio.sleep(40)
+        assert group.term == term
+
+    run_script(script, worker_count=0)
+
+
+@SLOW
+def test_delay_in_the_event_loop_of_the_leader_causes_no_election(monkeypatch):
+    async def measure_with_loop_delay(network, node, targets):
+        probes, loop_delay_s = await measure_routes(network, node, targets)
+        return probes, loop_delay_s + 3.0 * (node in busy_nodes)
+
+    async def script(cluster):
+        await wait_for_leaders(cluster)
+        leader = cluster.find_leader(LYRA)
+        busy_nodes.add(leader.name)
+        await delay_links(cluster, [leader], list_remote_hosts(cluster), 1.0)
+        await asyncio.sleep(30)
+        assert cluster.find_leader(LYRA) is leader
+
+    busy_nodes, measure_routes = set(), leadership.measure_routes
+    monkeypatch.setattr(leadership, "measure_routes", measure_with_loop_delay)
+    run_script(script, worker_count=0)
+
+
+@SLOW
+def test_leader_without_links_hands_over_to_a_peer_with_delayed_links():
+    async def script(cluster):
+        await wait_for_leaders(cluster)
+        leader = cluster.find_leader(LYRA)
+        await delay_links(cluster, cluster.list_hosts(LYRA), list_remote_hosts(cluster), 0.9)
+        cut_links(cluster, [leader], list_remote_hosts(cluster))
+        await cluster.wait_until(lambda: cluster.find_leader(LYRA) not in (None, leader), "a peer leads")
+
+    run_script(script, worker_count=0)
+
+
+def cut_remote_links_of_follower(cluster):
+    site = next(site for site in SITES if site != find_ledger_leader(cluster).site)
+    hosts = [
+        host for host in cluster.list_hosts(site, Role.REGISTRY) if host is not cluster.find_leader(site)
+    ]
+    cut_links(cluster, hosts[:1], [host for host in cluster.list_hosts() if host.site != site])
+
+
 def cut_all_store_links(cluster):
     cut_links(cluster, cluster.list_hosts(LYRA, Role.REGISTRY), cluster.list_hosts(LYRA, Role.STORE))
 
@@ -141,6 +221,7 @@ def overload_probes_of_leader(cluster):
     "inject_fault",
     [
         isolate_site_without_ledger_leader,
+        pytest.param(cut_remote_links_of_follower, marks=SLOW),
         pytest.param(cut_all_store_links, marks=SLOW),
         pytest.param(cut_another_store_link_of_each_node, marks=SLOW),
         pytest.param(overload_probes_of_leader, marks=SLOW),

@@ -199,6 +199,47 @@ async def test_rows_get_another_copy_while_a_holder_is_down(cluster):
 
 @pytest.mark.slow
 @simulate_cluster(**OPTIONS)
+async def test_copies_of_a_down_holders_files_do_not_fill_a_disk(cluster):
+    await spool_without_sealing(cluster)
+    await asyncio.sleep(10)  # All runnable jobs finish.
+    leader, (holder, _) = cluster.find_leader(LYRA), list_followers(cluster)
+    paths = list_spool(leader)
+    leader.disk.set_full(free_bytes=1 << 20)
+    holder.destroy()
+    await asyncio.sleep(25)
+    assert list_spool(leader) == paths
+    problems = (await cluster.operators[LYRA].get_status()).problems
+    assert any(f"{leader.name} cannot restore" in problem and "free bytes" in problem for problem in problems)
+    leader.disk.set_full(False)
+    await cluster.wait_until(lambda: list_spool(leader) > paths, "the leader copies the files")
+    await asyncio.sleep(1)
+    leader.disk.set_full(free_bytes=1 << 20)
+    await asyncio.sleep(10)
+    assert list_spool(leader) == paths
+    leader.disk.set_full(False)
+    await finish_without_loss(cluster)
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
+async def test_extra_copy_is_kept_once_a_worker_has_a_receipt_for_it(cluster):
+    events = []
+    cluster.fabric.observers.append(events.append)
+    await spool_without_sealing(cluster)
+    await asyncio.sleep(10)
+    leader = cluster.find_leader(LYRA)
+    list_followers(cluster)[0].destroy()
+    await asyncio.sleep(25)
+    for event in [event for event in events if event.method is SPOOL_ROWS and event.reply]:
+        await leader.process.create_task(leader.node._spool._spool_rows(None, event.request))
+    paths = list_spool(leader)
+    leader.disk.set_full(free_bytes=1 << 20)
+    await asyncio.sleep(10)
+    assert list_spool(leader) == paths
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
 async def test_transient_read_errors_lose_no_file(cluster):
     await spool_without_sealing(cluster)
     with pytest.MonkeyPatch.context() as patch:

@@ -10,11 +10,14 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.node.routes import PROBE_TIMEOUT_S, probe_route
+from skyledger.node.routes import PROBE_TIMEOUT_S, measure_routes
 from skyledger.protocol.leadership import MEASURE_FITNESS, PING_REGISTRY, TAKE_LEADERSHIP, Fitness, Handover
 from skyledger.raft.group import RaftGroup
+from skyledger.registry.leader.peers import PEER_TIMEOUT_S, POLL_INTERVAL_S
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_pair, gather_results
@@ -27,6 +30,8 @@ SHARED_DEFICIT_INTERVAL_S = 10.0  # Between comparisons, while no peer is fitter
 CALL_TIMEOUT_S = PROBE_TIMEOUT_S + 2.0
 RETRY_RANGE_S = (10.0, 600.0)  # After a handover that did not elect the successor.
 MAX_PROBED_STORES = 32
+SLOW_PROBE_S = 2 * (PEER_TIMEOUT_S - POLL_INTERVAL_S)  # On a slower route, a site's reports become stale.
+FAST_PROBE_S = SLOW_PROBE_S - 0.2  # The limit for a successor. The hysteresis keeps jitter from electing.
 
 
 class Deficit(NamedTuple):
@@ -38,6 +43,13 @@ class Deficit(NamedTuple):
     lacks_ledger: bool = False
     unreachable_site_count: int = 0
     unreachable_node_count: int = 0
+
+
+class DeficitPair(NamedTuple):
+    """The second field breaks ties, so that a slow route ranks between a fast one and none."""
+
+    on_fast_routes: Deficit = Deficit()
+    on_all_routes: Deficit = Deficit()
 
 
 class LeadershipMonitor:
@@ -65,15 +77,15 @@ class LeadershipMonitor:
         self._round_started_at = get_time()
 
     async def run(self) -> None:
-        shared_deficit, compared_at = Deficit(), get_time()
+        shared_deficit, compared_at = DeficitPair(), get_time()
         while True:
             await self._wait_for_next_round()
             if self.group.leader != self._node:  # `is_leader` would omit a leader that is not a voter.
                 continue
             term, fitness = self.group.term, await self.measure_fitness()
-            deficit = self._compute_min_deficit([fitness])
+            deficit = _compute_deficit_pair(self._compute_min_deficit, [fitness])
             is_due = deficit != shared_deficit or get_time() > compared_at + SHARED_DEFICIT_INTERVAL_S
-            if any(deficit) and is_due:
+            if any(deficit.on_fast_routes) and is_due:
                 if successor := await self._find_successor(term, fitness):
                     await self._hand_over(term, successor, fitness)
                 compared_at = get_time()
@@ -81,29 +93,31 @@ class LeadershipMonitor:
 
     async def measure_fitness(self) -> Fitness:
         targets = [target for target in self._targets if target != self._node]
-        results = await gather_results(probe_route(self._network, self._node, target) for target in targets)
-        routes = dict(zip(targets, results, strict=True)) | {self._node: True}
+        probes, loop_delay_s = await measure_routes(self._network, self._node, targets)
+        routes = {target: probe.is_reachable for target, probe in probes.items()} | {self._node: True}
         return Fitness(
             self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter"),
             [target for target, is_reachable in routes.items() if is_reachable],
             [target for target, is_reachable in routes.items() if is_reachable is False],
             self._ledger_group.leader,
+            {target: probe.duration_s for target, probe in probes.items()},
+            loop_delay_s,
         )
 
     async def _find_successor(self, term: int, first_fitness: Fitness) -> str | None:
         """Return the fittest peer whose worst round was better than this node's best."""
         own_rounds, peer_rounds = [first_fitness], {peer: list[Fitness]() for peer in self.group.peers}
-        deficits: dict[str, Deficit] = {}
+        deficits: dict[str, DeficitPair] = {}
         for _ in range(COMPARED_ROUND_COUNT):
             await self._wait_for_next_round()
             polls = gather_results(map(self._poll_peer, peer_rounds))
             fitness, replies = await gather_pair(self.measure_fitness(), polls)
             own_rounds.append(fitness)
-            own_deficit, deficits = self._compute_min_deficit(own_rounds), {}
+            own_deficit, deficits = _compute_deficit_pair(self._compute_min_deficit, own_rounds), {}
             for (peer, rounds), reply in zip(peer_rounds.items(), replies, strict=True):
                 if reply and not reply.fault:
                     rounds.append(reply)
-                    if (deficit := self._compute_max_deficit(rounds)) < own_deficit:
+                    if (deficit := _compute_deficit_pair(self._compute_max_deficit, rounds)) < own_deficit:
                         deficits[peer] = deficit
             if not deficits or (self.group.leader, self.group.term) != (self._node, term):
                 return None
@@ -120,8 +134,8 @@ class LeadershipMonitor:
         return None
 
     async def _hand_over(self, term: int, successor: str, fitness: Fitness) -> None:
-        name, nodes = self.group.name, ", ".join(fitness.unreachable_nodes) or "a leader of the ledger"
-        cause = fitness.fault or f"it cannot reach {nodes}"
+        name, nodes = self.group.name, ", ".join(_list_unusable_nodes(fitness)) or "a leader of the ledger"
+        cause = fitness.fault or f"it cannot reach {nodes} within {SLOW_PROBE_S:g} s"
         logger.warning("%s: %s hands over to %s, because %s", name, self._node, successor, cause)
         try:
             await self.group.transfer_leadership(
@@ -161,19 +175,37 @@ class LeadershipMonitor:
             nodes = self._cluster.list_nodes(site, Role.REGISTRY)
             return 2 * len(unreachable_nodes.intersection(nodes)) > len(nodes)
 
-        deficit = Deficit(
-            has_fault,
-            unreachable_site_count=sum(map(lacks_majority, self._cluster.sites)),
-            unreachable_node_count=len(unreachable_nodes),
-        )
+        deficit = Deficit(has_fault, unreachable_site_count=sum(map(lacks_majority, self._cluster.sites)))
         if self.group is self._ledger_group:
-            return deficit
+            return deficit  # If a site's leader is in the unreachable minority, that leader hands over.
         store_count = len(set(self._stores) - unreachable_nodes)
         return deficit._replace(
             lacks_own_site=lacks_majority(self._site),
             lacks_stores=store_count < self._cluster.get_pack_copies(self._site),
             lacks_ledger=lacks_ledger,
+            unreachable_node_count=len(unreachable_nodes),
         )
+
+
+def _list_unusable_nodes(fitness: Fitness) -> list[str]:
+    """Return the unreachable and the slow targets. The node's own load would move with the leadership."""
+    return [
+        node
+        for node, duration_s in fitness.probe_durations_s.items()
+        if node in fitness.unreachable_nodes or duration_s - fitness.loop_delay_s > SLOW_PROBE_S
+    ]
+
+
+def _exclude_slow_routes(fitness: Fitness) -> Fitness:
+    durations_s = fitness.probe_durations_s
+    fast_nodes = [node for node in fitness.reachable_nodes if durations_s.get(node, 0.0) <= FAST_PROBE_S]
+    return replace(fitness, reachable_nodes=fast_nodes, unreachable_nodes=_list_unusable_nodes(fitness))
+
+
+def _compute_deficit_pair(
+    compute_deficit: Callable[[Sequence[Fitness]], Deficit], rounds: Sequence[Fitness]
+) -> DeficitPair:
+    return DeficitPair(compute_deficit(list(map(_exclude_slow_routes, rounds))), compute_deficit(rounds))
 
 
 def register_leadership_handlers(

@@ -1,11 +1,23 @@
 """Tests the route between two nodes. Each dials the other, because a firewall may block one direction."""
 
+import asyncio
+from collections.abc import Sequence
+from typing import NamedTuple
+
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.leadership import PING_REGISTRY, PROBE_ROUTE
+from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_pair, gather_results
 
 PING_TIMEOUT_S = 3.0
 PROBE_TIMEOUT_S = 5.0
+LOOP_SAMPLE_INTERVAL_S = 0.05
+
+
+class ProbeResult(NamedTuple):
+    is_reachable: bool | None
+    duration_s: float  # Two round trips.
 
 
 def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
@@ -20,6 +32,27 @@ def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
         return True
 
     network.register_handler(PROBE_ROUTE, ping_caller)
+
+
+async def measure_routes(
+    network: Network, node: str, targets: Sequence[str]
+) -> tuple[dict[str, ProbeResult], float]:
+    """Return the results by target, and the total delay of `node`'s event loop during the probes."""
+    results: dict[str, ProbeResult] = {}
+
+    async def record_probe(target: str) -> None:
+        started_at = get_time()
+        results[target] = ProbeResult(await probe_route(network, node, target), get_time() - started_at)
+
+    async def measure_loop_delay() -> float:
+        expected_time = get_time()
+        while len(results) < len(targets):
+            expected_time += LOOP_SAMPLE_INTERVAL_S
+            await asyncio.sleep(LOOP_SAMPLE_INTERVAL_S)
+        return max(0.0, get_time() - expected_time)
+
+    loop_delay_s, _ = await gather_pair(measure_loop_delay(), gather_results(map(record_probe, targets)))
+    return {target: results[target] for target in targets}, loop_delay_s
 
 
 async def probe_route(network: Network, node: str, target: str) -> bool | None:

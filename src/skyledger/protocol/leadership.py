@@ -17,6 +17,8 @@ class Fitness(Message, frozen=True):
     reachable_nodes: list[str]
     unreachable_nodes: list[str]
     ledger_leader: str | None  # The node that its replica of the ledger follows.
+    probe_durations_s: dict[str, float]  # By target.
+    loop_delay_s: float  # The part of a duration that the node's own load can have caused.
 
 
 class Handover(Message, frozen=True):

@@ -2,7 +2,7 @@
 
 The completion's log entry names the holders. A holder restores its files from the others before it
 votes with a new nonce, and whenever it finds one missing or corrupt. While a holder is down, the other
-nodes copy its files too.
+nodes copy its files too, if they have space.
 """
 
 import asyncio
@@ -10,6 +10,7 @@ import errno
 import itertools
 import logging
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -36,6 +37,7 @@ RETRY_INTERVAL_S = 0.5
 SWEEP_INTERVAL_S = 5.0
 SCRUB_BYTES_PER_S = 16 << 20
 HOLDER_TIMEOUT_S = 10.0  # A holder that returns within this time costs no extra copies.
+RESERVED_BYTES = 10**9  # Extra copies leave this much free for the logs and for new reports.
 UNREADABLE_TIMEOUT_S = 600.0  # A file whose reads have failed with EIO for this long counts as lost.
 
 ResultT = TypeVar("ResultT")
@@ -56,6 +58,9 @@ class RowSpool:
         self._group = group
         self._machine = machine
         self._files: dict[SpoolFile, None] = {}  # An ordered set, so that the scrub starts with old files.
+        self._extra_files: set[SpoolFile] = set()  # This process has copied them for a down holder.
+        self._reported_files: set[SpoolFile] = set()  # This process may have issued receipts for them.
+        self._evicted_files: set[SpoolFile] = set()  # Their removal is in progress.
         self._is_loaded = asyncio.Event()
         self._damaged_since: dict[SpoolFile, float] = {}  # Those of `_files` whose last read failed.
         self._restore_errors: dict[SpoolFile, str] = {}
@@ -106,9 +111,11 @@ class RowSpool:
             raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} has not caught up with its leader")
         validate_outcome(replace(completion, spooled=None), campaign.spec)
         digest = compute_digest(completion.rows)
-        await self._store_file(
-            SpoolFile(completion.campaign, completion.block, completion.epoch, digest), completion.rows
-        )
+        file = SpoolFile(completion.campaign, completion.block, completion.epoch, digest)
+        if file in self._evicted_files:
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} is removing {format_path(file)}")
+        self._reported_files.add(file)
+        await self._store_file(file, completion.rows)
         return SpoolReceipt(digest, self._group.nonce, self._group.leader)
 
     async def _run_sweeps(self) -> None:
@@ -118,6 +125,10 @@ class RowSpool:
                 for file in obsolete_files:
                     del self._files[file]
                 await asyncio.to_thread(self._directory.remove_files, obsolete_files)
+            self._reported_files = set(itertools.filterfalse(self._is_obsolete, self._reported_files))
+            self._extra_files.intersection_update(self._files)
+            with suppress(OSError):  # The disk monitor reports a failed disk.
+                await self._evict_extra_files()
             self._damaged_since = {
                 file: at for file, at in self._damaged_since.items() if file in self._files
             }
@@ -126,8 +137,21 @@ class RowSpool:
             if self._group.is_voter:
                 await self._restore_missing_files()
 
+    async def _evict_extra_files(self) -> None:
+        """Remove the extra copies once half of RESERVED_BYTES is used. No receipt may depend on them (P1)."""
+        if self._extra_files and await asyncio.to_thread(self._directory.get_free_bytes) < RESERVED_BYTES / 2:
+            assigned_files = dict(self._list_assigned_files({self._node}))
+            self._evicted_files = self._extra_files.difference(self._reported_files, assigned_files)
+            self._extra_files.clear()
+            files = [file for file in self._files if file in self._evicted_files]
+            for file in files:
+                del self._files[file]
+            await asyncio.to_thread(self._directory.remove_files, files)
+            self._evicted_files.clear()
+
     async def _restore_missing_files(self) -> None:
         files = dict(self._list_assigned_files({self._node, *await self._find_down_holders()}))
+        files.update(self._list_assigned_files({self._node}))  # Two entries may name one file.
         self._restore_errors = {file: error for file, error in self._restore_errors.items() if file in files}
         for file, holders in files.items():
             if not self._is_intact(file) or file in self._restore_errors:
@@ -190,6 +214,9 @@ class RowSpool:
         """Return False if a later attempt may succeed."""
         try:
             if not self._is_obsolete(file):
+                if self._node not in holders and file not in self._files:
+                    await self._check_free_space()
+                    self._extra_files.add(file)
                 rows = await self._read_any_copy(file, holders)
                 if not self._is_intact(file):
                     await self._store_file(file, rows)
@@ -203,6 +230,11 @@ class RowSpool:
                 return False
         self._restore_errors.pop(file, None)
         return True
+
+    async def _check_free_space(self) -> None:
+        if await self._call_disk(self._directory.get_free_bytes) < RESERVED_BYTES:
+            message = f"copying a down holder's files needs {RESERVED_BYTES:,} free bytes"
+            raise RpcError(ErrorCode.UNAVAILABLE, message)
 
     async def _read_any_copy(self, file: SpoolFile, holders: list[str]) -> memoryview:
         """Nodes other than `holders` may have made a copy, but a silent one does not delay a loss."""

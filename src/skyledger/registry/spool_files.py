@@ -79,6 +79,9 @@ class SpoolDirectory:
             raise
         self._create_marker(file)
 
+    def get_free_bytes(self) -> int:
+        return self._disk.get_free_bytes()
+
     def remove_files(self, files: list[SpoolFile]) -> None:
         for path in map(format_path, files):
             try:
