@@ -84,11 +84,7 @@ def _create_bucket(server: subprocess.Popen) -> None:
     deadline = time.monotonic() + START_TIMEOUT_S
     while True:
         try:
-            if not client.list_buckets()["Buckets"]:
-                client.create_bucket(Bucket=BUCKET)
-            # The first write allocates the bucket's volumes, and concurrent writes meanwhile get status 500.
-            client.put_object(Bucket=BUCKET, Key="first", Body=bytes(1 << 20))
-            client.delete_object(Bucket=BUCKET, Key="first")
+            client.create_bucket(Bucket=BUCKET)
             return
         except (BotoCoreError, ClientError):
             if server.poll() is not None or time.monotonic() > deadline:

@@ -2,7 +2,7 @@
 
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from random import Random
 
 import pytest
@@ -93,8 +93,15 @@ def test_failed_put_leaves_the_previous_contents_and_nothing_else(blobs):
 def test_concurrent_writers_of_one_key_never_expose_a_partial_blob(blobs):
     contents = Random(0).randbytes(200_000)
 
-    def write_and_read(_):
-        put_bytes(blobs, KEY, contents)
+    def write_and_read(_, retry_count=5):
+        try:
+            put_bytes(blobs, KEY, contents)
+        except OSError as error:  # SeaweedFS can fail a contended write, which the stores' callers repeat.
+            if "PutObject returned 500" not in str(error) or not retry_count:
+                raise
+            with suppress(FileNotFoundError):
+                assert read_bytes(blobs, KEY) == contents
+            return write_and_read(None, retry_count - 1)
         return read_bytes(blobs, KEY)
 
     with ThreadPoolExecutor(4) as executor:

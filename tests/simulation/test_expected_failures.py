@@ -107,6 +107,16 @@ async def test_the_limit_counts_the_exclusions_of_the_pipeline(cluster: Simulate
 @simulate_cluster(policy=create_policy(1.0), pipeline={"job_seconds": 0.5})
 async def test_an_outage_and_a_failover_exclude_only_the_bad_job(cluster: SimulatedCluster) -> None:
     """Without a limit on exclusions, only R20 protects the good jobs."""
+    await check_outage_and_failover(cluster)
+
+
+@pytest.mark.slow
+@simulate_cluster(policy=create_policy(), pipeline={"job_seconds": 0.5})
+async def test_an_outage_and_a_failover_stay_within_the_default_limit(cluster: SimulatedCluster) -> None:
+    await check_outage_and_failover(cluster)
+
+
+async def check_outage_and_failover(cluster: SimulatedCluster) -> None:
     cluster.pipeline.failing_jobs = {(int(cluster.plan.exposures.ids[0]), 1): "no WCS"}
     await start_campaign(cluster)
     with fail_jobs(cluster, lambda *_: True):
