@@ -17,3 +17,7 @@ Keeping the passes would have reread a year's 70 GB of manifests 100 times, with
 
 **Cost.** Publication and verification of a large campaign with raw files as external inputs read its manifests once more. The index alone took 195 CPU-seconds,
 399 MiB of memory and 11.6 GB of `TMPDIR` for 416 million random entries, on a loaded machine. Paths that differ by site double the entries. No whole campaign of that size was run.
+
+**Open**, found by an independent tester (a model) of reuse: `tests/known_bugs/known/path_spelling_hides_changed_external_input.py`.
+If two stages spell one path differently, as with a doubled slash, a replacement between them goes unnoticed at any plan size.
+By reading, `compute_file_key` hashes the path's text. Suggested fix: normalize the path for the key, also for earlier rows.

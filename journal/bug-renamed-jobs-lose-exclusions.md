@@ -22,3 +22,7 @@ lose a good exposure of the same field. A first version examined only unpaired j
 **Limit.** An exposure whose id and pointing both change cannot be told from a removal and an addition.
 
 **Test.** `tests/client/test_carried_exclusions.py`. **Cost.** Replacing an excluded exposure by another of the same field, in a table without times, needs `"unchanged"`.
+
+**A gap in the first fix**, found by an independent tester (a model) of reuse: ids 1 to 6 became 0 to 5, and the excluded exposure 6 was published.
+Only ids that the earlier plan lacked were candidates. Ids whose pointing moved by over 1 arcminute now are too, so `submit` refuses.
+An excluded id that both plans have still counts as a changed job, so `keep_exclusions = true` follows the id and not the pointing.

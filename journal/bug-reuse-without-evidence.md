@@ -38,3 +38,25 @@ Two tests asserted the old rules, for declarations and for mixed fleets, and now
 **Cost.** Plan format 5. Digests change for stages with a declaration, a named file or a newly covered variable, so their earlier results need `reuse_environments`.
 So does a site with two architectures. Workers inspect declared environments, and hash large library files whose change time follows their installation, as in
 a container. A directory that jobs write to prevents reuse until `unchecked_inputs` lists it.
+
+## Gaps in the first fix
+
+An independent tester (a model) of reuse found these. `test_path_columns.py` and `test_data_files.py` cover the fixes.
+
+| Stale results were reused for | Cause | Fix |
+| --- | --- | --- |
+| Paths in a list column | The pattern did not match a list's text | Each quoted item is examined |
+| A path read as `job.exposure_id` | Only `job.row` counted as a read | The id column counts too |
+| A Python literal with `=`, `:` or a space | Words end at those characters | The whole string constant is resolved too |
+| A named file that matches an external input's template | Each placeholder matched any text | A file that is named in full is exempt only if it equals a declared path |
+| `row.path`, with only `{row.path}.hdr` declared | Any use in a template exempted the column | The template must end with the placeholder |
+
+**Cost.** A column of directories, as in `{row.directory}/raw.fits`, needs `unchecked_inputs` if the stage may read it.
+By reading, two cases remain: such a literal in a shell script or settings file, and an id column that `keep_columns` omits.
+
+These stay open, with scripts in `tests/known_bugs/known`. The causes come from reading.
+
+| Script | Cause | Suggested fix |
+| --- | --- | --- |
+| `outdated_worker_mixes_release.py`: a verified release mixes two library versions, and `problems` is empty at completion | Leases ignore environments | Refuse publication if a stage has several digests at one site, until an operator accepts them |
+| `unrelated_file_prevents_reuse.py`: a rotated `token_file`, or a raw file added to a parameter's directory, reruns all images. 8131c54 reused them | `DataFinder` describes credential files, and drops templates that start with a placeholder | Omit credential references and the paths of declared columns |

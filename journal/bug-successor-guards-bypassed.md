@@ -15,3 +15,7 @@ made `--dry-run` understate reuse, since it assumes one origin for each block.
 **Tests.** `tests/client/test_reuse_review.py`, `test_changes.py`, and `test_rejected_result_returns_through_no_earlier_relative`.
 
 **Cost.** Two stored fields in cluster version 4. Withdrawing a waiver takes a successor. Earlier builds' campaigns have no stored keys to compare.
+
+**A fifth route**, found by an independent tester (a model) of reuse: an update removed `row.path` from `unchecked_inputs`, and stale images were still reused,
+because only `submit` adds the implied rerun rule. `check_update_reuse` now refuses the removal of a column or path while images can be reused,
+even if the entry had no effect. `test_reuse_review.py` covers it.

@@ -95,6 +95,7 @@ def test_equal_row_identifies_an_image_after_a_change_of_the_id_column(build_cam
     [
         (None, {"detectors": ["east", "west"]}, CHANGE),
         ("n1", {"detectors": ["east", "west"], "keys": "keep_exclusions = true"}, AMBIGUITY),
+        (None, {"rows": ["2,20", "3,21"]}, AMBIGUITY),
         (None, {"rows": ["101,20.001", "102,21"], "keys": "keep_exclusions = true"}, AMBIGUITY),
     ],
 )

@@ -12,6 +12,7 @@ from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.specs.reuse import RerunRule
 
 FUNCTION = 'function = "path_column_stage:calibrate"'
+ID_PATH = "/raw/id"  # With this value, `path` is the id column.
 READ_PATH = 'open(job.row["path"])'
 
 
@@ -26,6 +27,14 @@ READ_PATH = 'open(job.row["path"])'
         ("/raw/1", "0", 'command = ["cat", "{job_file}"]', True),
         ("/raw/1", "0", 'command = ["cat", "{row.id}"]', False),
         ("/raw/1", 'job.row["id"] + job.detector', FUNCTION, False),
+        ("['/raw/1']", READ_PATH, FUNCTION, True),
+        ("['g']", READ_PATH, FUNCTION, False),
+        ("['/raw/1']", READ_PATH, f'{FUNCTION}\nunchecked_inputs = ["/raw"]', False),
+        ("/raw/1", READ_PATH, f'{FUNCTION}\nexternal_inputs.header.path = "{{row.path}}.hdr"', True),
+        (ID_PATH, "open(job.exposure_id)", FUNCTION, True),
+        (ID_PATH, "0", 'command = ["cat", "{exposure_id}"]', True),
+        (ID_PATH, "job.exposure_id", f'{FUNCTION}\nexternal_inputs.raw.path = "{{exposure_id}}"', False),
+        ("/raw/1", "job.exposure_id", FUNCTION, False),
         ("n/a", READ_PATH, FUNCTION, False),
         ("/raw/1", READ_PATH, f'{FUNCTION}\nexternal_inputs.raw.path = "{{row.path}}"', False),
         ("/raw/1", READ_PATH, f'{FUNCTION}\nunchecked_inputs = ["row.path"]', False),
@@ -41,6 +50,7 @@ def test_undeclared_path_column_reruns_the_image_stage(
         name = "dr2"
         reuse_from = "dr1"
         exposures.path = "visits.csv"
+        exposures.columns.id = "{"path" if value == ID_PATH else "id"}"
         camera.detector_size_deg = [0.2, 0.2]
         [pipeline.patch]
         command = ["true"]

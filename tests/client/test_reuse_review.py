@@ -9,7 +9,7 @@ from skyledger.client import reuse_review
 from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.protocol.records import BlockRecord
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
-from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
+from skyledger.specs.reuse import Origin, RerunRule, ReuseSource, ReuseSpec
 from skyledger.system.errors import InputError
 from tests.simulation.settings import build_small_plan
 
@@ -52,3 +52,15 @@ def test_update_to_a_source_version_with_the_whole_directory_is_refused():
     records = build_records("dr2", replace(PIPELINE, version="2"), REUSE)
     with pytest.raises(InputError, match=r"whole \{pipeline\} directory"):
         reuse_review.check_update_reuse(records, PIPELINE, {})
+
+
+@pytest.mark.parametrize("item", ["row.path", "/raw"])
+def test_update_cannot_remove_an_unchecked_input_while_images_are_reusable(item):
+    pipeline = replace(PIPELINE, image=replace(PIPELINE.image, unchecked_inputs=(item,)))
+    reuse = replace(REUSE, reuse_versions={"image": ("1",)})
+    records, update = build_records("dr2", pipeline, reuse), replace(PIPELINE, version="3")
+    reuse_review.check_update_reuse(records, replace(pipeline, version="3"), reuse.reuse_versions)
+    with pytest.raises(InputError, match=f'unchecked_inputs had "{item}"'):
+        reuse_review.check_update_reuse(records, update, reuse.reuse_versions)
+    records.spec.reuse = replace(reuse, sources=(ReuseSource("dr1", (RerunRule("image"),)),))
+    reuse_review.check_update_reuse(records, update, reuse.reuse_versions)

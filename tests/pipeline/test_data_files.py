@@ -91,3 +91,21 @@ def test_logs_do_not_change_the_digest(installation, monkeypatch):
     digest = installation.measure_stage(FUNCTION).digest
     installation.write_files(dict.fromkeys(["attempts", "logs/1.txt", "flats/copy.log"], "1"))
     assert installation.measure_stage(FUNCTION).digest == digest != ""
+
+
+@pytest.mark.parametrize("separator", "= :")
+def test_digest_covers_a_literal_path_with_a_word_separator(installation, separator):
+    name = f"band{separator}r/flat.fits"
+    installation.write_files({name: "1"} | build_stage_file(f"open('ROOT/{name}')"))
+    installation.check_coverage(FUNCTION, name)
+
+
+@pytest.mark.parametrize(("template", "is_covered"), [("{exposure_id}.fits", True), (FLAT, False)])
+def test_named_file_is_exempt_only_if_it_equals_a_declared_path(installation, template, is_covered):
+    stage = FUNCTION | {
+        "parameters": {"flat": f"{installation.root}/{FLAT}"},
+        "external_inputs": {"raw": {"path": f"{installation.root}/{template}"}},
+    }
+    digest = installation.measure_stage(stage).digest
+    installation.edit_file(FLAT)
+    assert (installation.measure_stage(stage).digest != digest) == is_covered

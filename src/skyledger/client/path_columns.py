@@ -4,6 +4,7 @@ import re
 from collections.abc import Collection
 
 from skyledger.config.command import list_placeholders
+from skyledger.pipeline.row_access import ID_COLUMN
 from skyledger.plan.plan import Plan
 from skyledger.specs.pipeline import SYNTHETIC_MODULE
 
@@ -12,6 +13,7 @@ _FILE_LOCATION = re.compile(
     r"|.*\.(fits?|fts|fz|gz|bz2|zst|asdf|h5|hdf5?|sdf|img|raw|dat|txt|e?csv|parquet|np[yz]|tiff?)(\[.*\])?$",
     re.IGNORECASE,
 )
+_QUOTED_ITEM = re.compile(r"""["']([^"']*)["']""")
 
 
 def list_undeclared_columns(plan: Plan, accessed_columns: Collection[str] | None) -> list[str]:
@@ -19,14 +21,26 @@ def list_undeclared_columns(plan: Plan, accessed_columns: Collection[str] | None
     stage = plan.pipeline.image
     if stage.module_name == SYNTHETIC_MODULE:
         return []
-    templates = " ".join(path for spec in stage.external_inputs.values() for path in spec.list_paths())
-    declared = {*list_placeholders(templates), *stage.unchecked_inputs}
+    templates = [path for spec in stage.external_inputs.values() for path in spec.list_paths()]
     directories = tuple(f"{item.rstrip('/')}/" for item in stage.unchecked_inputs if item.startswith("/"))
+    accessed = set(plan.rows.names if accessed_columns is None else accessed_columns)
+    if ID_COLUMN in accessed and "exposure_id" not in list_placeholders(" ".join(templates)):
+        accessed |= {
+            name for name, value in plan.rows.get_row(0, 0).items() if value == plan.exposures.ids.item(0)
+        }
     names = [
         name
         for name in plan.rows.names
-        if f"row.{name}" not in declared and (accessed_columns is None or name in accessed_columns)
+        if name in accessed
+        and f"row.{name}" not in stage.unchecked_inputs
+        # A template with a suffix, such as "{row.path}.hdr", declares another file.
+        and not any(template.endswith(f"{{row.{name}}}") for template in templates)
     ]
-    return plan.rows.find_text_columns(
-        names, lambda value: bool(_FILE_LOCATION.match(value)) and not value.startswith(directories)
-    )
+
+    def has_undeclared_path(value: str) -> bool:
+        items = _QUOTED_ITEM.findall(value) if value.startswith(("[", "{")) else []  # A nested value's text.
+        return any(
+            _FILE_LOCATION.match(item) and not item.startswith(directories) for item in items or [value]
+        )
+
+    return plan.rows.find_text_columns(names, has_undeclared_path)

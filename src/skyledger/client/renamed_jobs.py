@@ -4,6 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Mapping
 from functools import cached_property
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -129,13 +130,22 @@ class RenameResolver:
         return changes
 
     def _list_nearby_images(self, earlier_index: int) -> list[_Image]:
-        """Return the images of the exposures with a new id that may be the earlier exposure."""
+        """Return the images of the exposures with a new id or pointing that may be the earlier exposure."""
         indexes, vectors = self._added_exposures
         vector = self._earlier.exposures.compute_axes(np.array([earlier_index]))[2]
         rows = slice(*vectors[2].searchsorted(vector[2] + [-MAX_SEPARATION_RAD, MAX_SEPARATION_RAD]))
         indexes = indexes[rows][np.linalg.norm(vectors[:, rows] - vector, axis=0) <= MAX_SEPARATION_RAD]
         differences = abs(self._plan.exposures.mjd[indexes] - self._earlier.exposures.mjd[earlier_index])
         return _list_images(self._plan, indexes[~(differences > MAX_TIME_DIFFERENCE_DAYS)].tolist())
+
+    def _find_moved_ids(self) -> set[str]:
+        """Return the ids whose pointings in the two plans differ by more than `MAX_SEPARATION_RAD`."""
+        ids = list(self._indexes.keys() & self._earlier_indexes.keys())
+        vectors, earlier_vectors = (
+            plan.exposures.compute_axes(np.array([indexes[key][0] for key in ids], np.int64))[2]
+            for plan, indexes in ((self._plan, self._indexes), (self._earlier, self._earlier_indexes))
+        )
+        return set(compress(ids, np.linalg.norm(vectors - earlier_vectors, axis=0) > MAX_SEPARATION_RAD))
 
     def _is_unchanged(self, image: _Image, replacement: _Image) -> bool:
         return _describe_image(self._earlier, image) == _describe_image(self._plan, replacement)
@@ -150,8 +160,8 @@ class RenameResolver:
 
     @cached_property
     def _added_exposures(self) -> tuple[IntArray, FloatArray]:
-        """The indexes and boresight vectors of the exposures with a new id, by ascending declination."""
-        added_ids = self._indexes.keys() - self._earlier_indexes.keys()
+        """The indexes and boresight vectors of exposures with a new id or pointing, sorted by declination."""
+        added_ids = self._indexes.keys() - self._earlier_indexes.keys() | self._find_moved_ids()
         indexes = np.array([index for key in added_ids for index in self._indexes[key]], np.int64)
         vectors = self._plan.exposures.compute_axes(indexes)[2]
         order = vectors[2].argsort()

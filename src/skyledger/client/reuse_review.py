@@ -7,7 +7,15 @@ from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.pipeline.command_files import names_whole_directory
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT, PipelineSpec
-from skyledger.specs.reuse import STAGE_NAMES, Origin, ReuseSource, ReuseSpec, StageName, has_same_code
+from skyledger.specs.reuse import (
+    STAGE_NAMES,
+    Origin,
+    RerunRule,
+    ReuseSource,
+    ReuseSpec,
+    StageName,
+    has_same_code,
+)
 from skyledger.system.errors import InputError
 
 _WHOLE_DIRECTORY_CAUSE = "its command gets the whole {pipeline} directory, which no digest covers"
@@ -42,6 +50,8 @@ def check_update_reuse(
     if (reuse := spec.reuse) is None:
         return
     for stage in sorted({spec.graph.get_stage_name(item.block) for item in records.blocks if not item.seal}):
+        if stage == "image":
+            _check_unchecked_inputs(reuse, spec.pipeline, update)
         reviewed = reuse.list_reusable_versions(spec.pipeline, stage)
         for campaign, version in reuse.list_reusable_versions(update, stage):
             if version in reuse_versions.get(stage, ()):
@@ -56,6 +66,20 @@ def check_update_reuse(
                 f"pipeline.{stage}: {cause}, so the update would reuse the results of {campaign}, version "
                 f"{version}. If they are valid, list that version in reuse_versions; otherwise submit "
                 "the file under a new name with --supersede"
+            )
+
+
+def _check_unchecked_inputs(reuse: ReuseSpec, submitted: PipelineSpec, update: PipelineSpec) -> None:
+    """Only `submit` adds the rerun rule for undeclared path columns, so an update cannot imply it."""
+    is_rerun = all(RerunRule("image") in source.rerun for source in reuse.sources)
+    if is_rerun or not reuse.list_reusable_versions(update, "image"):
+        return
+    for item in submitted.image.unchecked_inputs:
+        if item not in update.image.unchecked_inputs and not item.startswith("env."):
+            raise InputError(
+                f"pipeline.image: unchecked_inputs had {json.dumps(item)} at submission, so the update would "
+                "reuse results without comparing those files. If they are unchanged, keep the entry; "
+                "otherwise submit the file under a new name with --supersede"
             )
 
 

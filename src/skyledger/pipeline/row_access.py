@@ -8,6 +8,8 @@ from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
 
+ID_COLUMN = "{exposure_id}"  # Stands for the id column, whose name the pipeline does not state.
+
 
 def find_accessed_columns(spec: PipelineSpec, directory: Path) -> set[str] | None:
     """Return None if the stage may read any column, such as by passing its job to another function."""
@@ -15,6 +17,8 @@ def find_accessed_columns(spec: PipelineSpec, directory: Path) -> set[str] | Non
     if stage.command:
         names = {name for argument in stage.command for name in list_placeholders(argument)}
         columns = {name.removeprefix("row.") for name in names if name.startswith("row.")}
+        if "exposure_id" in names:
+            columns.add(ID_COLUMN)
         return None if "job_file" in names else columns
     module_path = stage.module_name.replace(".", "/")
     function_name = (stage.function or stage.batch_function or "").partition(":")[2]
@@ -46,5 +50,7 @@ def _find_literal_keys(function: ast.FunctionDef | ast.AsyncFunctionDef) -> set[
                 name not in ("row", "select_jobs") and name[0] != "_"
             ):
                 analyzed_nodes.add(job)
+                if name == "exposure_id":
+                    columns.add(ID_COLUMN)
     uses = {node for node in nodes if isinstance(node, ast.Name) and node.id == job_name}
     return columns if uses <= analyzed_nodes else None

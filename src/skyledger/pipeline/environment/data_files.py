@@ -1,5 +1,6 @@
 """Describes the undeclared files that a stage's code, command, parameters and variables name (R18.1)."""
 
+import ast
 import fnmatch
 import glob
 import hashlib
@@ -16,6 +17,7 @@ from skyledger.pipeline.environment import references
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
 from skyledger.pipeline.environment.references import References
+from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
 
@@ -82,7 +84,7 @@ class DataFinder:
             elif lines := [
                 f"{name}{str(path).removeprefix(str(root))} {_describe_file(path)}"
                 for path in paths
-                if str(path) not in software_paths and self._is_undeclared_input(path)
+                if str(path) not in software_paths and self._is_undeclared_input(path, root)
             ]:
                 descriptions[str(root)] = lines
         return descriptions
@@ -104,12 +106,18 @@ class DataFinder:
     def _is_unchecked(self, path: Path) -> bool:
         return any(map(path.is_relative_to, self._stage.unchecked_inputs))
 
-    def _is_undeclared_input(self, path: Path) -> bool:
+    def _is_undeclared_input(self, path: Path, root: Path) -> bool:
+        if (
+            path == root
+        ):  # A wildcard match does not prove that any job declares a file that is named in full.
+            is_declared = str(path) in map(os.path.normpath, self._declared_patterns)
+        else:
+            is_declared = any(fnmatch.fnmatchcase(str(path), pattern) for pattern in self._declared_patterns)
         return os.path.isfile(path) and not (
             path.suffix == ".log"
             or self._is_unchecked(path)
             or os.path.realpath(path) in self._code_paths
-            or any(fnmatch.fnmatchcase(str(path), pattern) for pattern in self._declared_patterns)
+            or is_declared
         )
 
     def _has_other_evidence(self, root: Path, software_paths: Iterable[str]) -> bool:
@@ -133,6 +141,11 @@ def _parse_text(text: str, python_path: Path | None = None) -> References:
     text = os.path.expanduser("~").join(re.split(r"\$HOME\b|\$\{HOME\}", text))
     absolute_paths = {path for prefix, path in _PATH.findall(text) if not prefix}
     found.words = {word if word in absolute_paths else word.lstrip("~/") for word in found.words}
+    for node in parse_nodes(python_path.read_bytes()) if python_path else ():
+        match node:  # A word ends at a character such as "=", but the path in a string constant does not.
+            case ast.Constant(str(value)) if value.startswith(("/", "~/")) and value.isprintable():
+                if (start := _PATH.match(value)) and start[2] in found.words:
+                    found.words.add(value)
     return found
 
 
@@ -149,7 +162,7 @@ def _resolve_paths(texts: Iterable[str]) -> Iterator[Path]:
     for text in texts:
         prefix, *suffix = _PLACEHOLDER_START.split(text, maxsplit=1)
         if prefix.startswith(("/", "~/")) and prefix.strip("~/.") and "\0" not in prefix:
-            is_partial = (suffix or prefix.endswith(("-", "_"))) and not prefix.endswith("/")
+            is_partial = (suffix or prefix.endswith(("-", "_", "="))) and not prefix.endswith("/")
             yield Path(os.path.normpath(os.path.expanduser(prefix)) + ("*" if is_partial else ""))
 
 
