@@ -7,17 +7,21 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.config.campaign import Policy
-from skyledger.config.cluster import Role
+from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.control import DrainSite, ResumeSite
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.sites import OFFER_BLOCK
-from skyledger.protocol.storage import SEND_HEARTBEAT
+from skyledger.protocol.storage import SEND_HEARTBEAT, Availability
 from skyledger.protocol.store import FETCH_RANGES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
 from skyledger.protocol.work import REPORT_WORK
+from skyledger.registry.audit import RepairResult
+from skyledger.registry.leader.auditing import Auditor
+from skyledger.registry.leader.repair import Repairer
 from tests.simulation import hosts
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN, Settings
+from tests.simulation.test_operations import drain_site
 
 SMALL_CLUSTER = {
     "policy": Policy(),
@@ -241,3 +245,78 @@ def test_copies_that_a_worker_had_to_put_on_one_host_are_repaired():
 
     with mock.patch.object(Settings, "build_cluster_config", return_value=config):
         run_test()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_old_stores", [False, True])
+def test_report_of_a_worker_with_lower_pack_copies_commits_only_with_all_copies(has_old_stores):
+    old_roles = {"worker", "store"} if has_old_stores else {"worker"}
+
+    def patch_entry_point(role):
+        run_node = getattr(hosts, f"run_{role}")
+
+        def lower_pack_copies(value):
+            if role not in old_roles or not isinstance(value, ClusterConfig):
+                return value
+            return replace(value, sites=value.sites | {LYRA: replace(value.sites[LYRA], pack_copies=2)})
+
+        def run_with_old_config(*arguments, **options):
+            return run_node(*map(lower_pack_copies, arguments), **options)
+
+        return mock.patch.object(hosts, f"run_{role}", run_with_old_config)
+
+    @simulate_cluster(store_count=5, shares=ONLY_LYRA, **SMALL_CLUSTER)
+    async def run_test(cluster):
+        def count_copies(event):
+            packs = event.request.completions[0].packs
+            return {cluster.monitor.files.count_intact_copies(pack)[LYRA] for pack in packs}
+
+        await cluster.submit_campaign()
+        if has_old_stores:
+            await asyncio.sleep(5)
+            assert count_done_jobs(cluster) == 0
+            old_roles.remove("store")
+            for host in cluster.list_hosts(LYRA, Role.STORE):
+                host.kill()
+                host.start()
+        for _ in range(2):  # The second report has the current `store_generation`.
+            event = await cluster.wait_for_event(
+                lambda event: event.method is REPORT_WORK and event.reply and event.reply.verdicts
+            )
+            assert min(count_copies(event)) >= 3
+        await cluster.wait_for_acceptance()
+
+    with patch_entry_point("worker"), patch_entry_point("store"):
+        run_test()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", [FileKind.DOCUMENT, FileKind.PUBLISHED])
+def test_drain_restores_files_deleted_from_the_storage_of_another_site(kind):
+    @simulate_cluster(storage_sites=(LYRA,), shares=ONLY_LYRA, **SMALL_CLUSTER)
+    async def run_test(cluster):
+        await publish_campaign(cluster)
+        await asyncio.sleep(3)
+        disk = cluster.filesystems[LYRA].disk
+        file = next(file for file in disk.list_intact_files() if file.kind == kind)
+        copy_counts = cluster.monitor.files.count_intact_copies(file)
+        disk.lose_file(file)
+        await drain_site(cluster, NORTHMOOR if copy_counts[NORTHMOOR] else WESTHAVEN)
+        assert disk.has_intact_copy(file)
+
+    with mock.patch.object(Auditor, "_check_site_storage", return_value=None):
+        run_test()
+
+
+@pytest.mark.slow
+@simulate_cluster(shares=ONLY_LYRA, **SMALL_CLUSTER)
+async def test_drain_ignores_intermediates_that_another_site_cannot_repair(cluster):
+    await publish_campaign(cluster)
+    stores = cluster.list_hosts(LYRA, Role.STORE)
+    with mock.patch.object(
+        Repairer, "_repair_sealed_files", return_value=RepairResult(Availability.DEGRADED)
+    ):
+        stores[0].kill()
+        stores[0].start()
+        await wait_for_status(cluster, LYRA, lambda status: "cannot repair" in str(status.problems))
+        await drain_site(cluster, cluster.campaign.records[0].holders[1])

@@ -10,7 +10,7 @@ from skyledger.protocol.control import Prune, ResumeSite
 from skyledger.protocol.files import FileKind
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA, NORTHMOOR
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 from tests.simulation.successors import submit_plan
 from tests.simulation.test_operations import drain_site
 from tests.simulation.test_successors import FAST, start_first_campaign
@@ -42,3 +42,19 @@ def test_writer_repairs_reused_packs_of_a_pruned_campaign(names: str) -> None:
             assert [pack for pack in packs if not store.disk.has_intact_copy(pack)] == []
 
     run_script()
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST | {"store_count": 3})
+async def test_repair_with_a_stopped_store_skips_intermediates_of_other_sites(cluster):
+    plan = await start_first_campaign(cluster)
+    await cluster.publish_release()
+    await drain_site(cluster, NORTHMOOR)
+    await submit_plan(cluster, "b", plan, reuse_from="a")
+    await cluster.wait_for_acceptance()
+    await cluster.publish_release()
+    for site in (LYRA, WESTHAVEN):
+        cluster.list_hosts(site, Role.STORE)[0].kill()
+    await asyncio.sleep(25)
+    status = await cluster.operators[LYRA].get_status()
+    assert [site.repair_block_count for site in status.sites.values()] == [0, 0, 0]

@@ -111,7 +111,7 @@ class Replicator:
                 # The read may have revealed that the manifest's copies are corrupt.
                 [availability] = await self._client.ensure_replicas([block.manifest], block.options)
             else:
-                return availability, [pack for pack in packs if pack.kind in block.kinds]
+                return availability, [pack for pack in packs if _is_required_pack(block, pack)]
         return Availability.UNREACHABLE, []
 
     async def ensure_replicas(self, _caller: Identity, request: ReplicaRequest) -> list[Availability | None]:
@@ -248,6 +248,11 @@ class Replicator:
         if upload.is_refused:
             return Availability.UNREACHABLE
         return Availability.HELD if len(upload.holders) >= self._copy_count else Availability.DEGRADED
+
+
+def _is_required_pack(block: BlockFiles, pack: FileRef) -> bool:
+    is_remote = pack.kind == FileKind.INTERMEDIATE and (pack.campaign, pack.block) in block.remote_origins
+    return pack.kind in block.kinds and not is_remote
 
 
 def _classify_pack(block: BlockFiles, pack: FileRef, result: Availability) -> Availability:

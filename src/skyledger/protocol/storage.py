@@ -50,6 +50,7 @@ class BlockFiles(Message, frozen=True):
     # If set, only the packs that this earlier block wrote are held. The manifest may be at any site.
     origin: BlockKey | None = None
     ignores_losses: bool = False  # A LOST pack counts as HELD, so that it cannot hide another pack's failure.
+    remote_origins: frozenset[BlockKey] = frozenset()  # Other sites hold these blocks' INTERMEDIATE packs.
 
 
 class SealRequest(Message, frozen=True):

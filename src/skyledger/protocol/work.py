@@ -239,6 +239,7 @@ class ReportRequest(Message, frozen=True):
     # A worker can outlive a restore of the ledger from a backup, so the leader checks these two.
     pipeline_digest: bytes = b""  # The `hash_pipeline` of all outcomes.
     leased_exclusions: tuple[Annotated[int, Meta(ge=0, lt=1 << 32)], ...] = ()  # See `exclusion_reason`.
+    pack_copies: int | None = None  # How many copies of each pack the worker stored. None without an upload.
 
     @property
     def size(self) -> int:

@@ -69,10 +69,17 @@ def _list_intermediates(ledger: Ledger, campaign: SiteCampaign, block: int) -> t
     if campaign.ledger.records[block].owner != campaign.site:
         return ()
     if not campaign.ledger.is_pruned:
-        seal = _get_seal_with_intermediates(campaign.ledger, block)
-        return (
-            (BlockFiles(seal.manifest, PACK_KINDS, LOCAL_FETCH_OPTIONS, ignores_losses=True),) if seal else ()
+        if (seal := _get_seal_with_intermediates(campaign.ledger, block)) is None:
+            return ()
+        origins = frozenset(
+            (name, source_block)
+            for name, source_block in seal.reused_blocks
+            if ledger.campaigns[name].records[source_block].owner != campaign.site
         )
+        files = BlockFiles(
+            seal.manifest, PACK_KINDS, LOCAL_FETCH_OPTIONS, ignores_losses=True, remote_origins=origins
+        )
+        return (files,)
     origin = campaign.name, block
     return tuple(
         BlockFiles(seal.manifest, (FileKind.INTERMEDIATE,), LOCAL_FETCH_OPTIONS, origin, ignores_losses=True)

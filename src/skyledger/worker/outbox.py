@@ -203,16 +203,21 @@ class Outbox:
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
         reply, usage = ReportReply([], needs_upload=True), None
+        copy_count = self._context.stores.cluster.get_pack_copies(self._context.site)
+        backoff = self._create_backoff()
         while reply.needs_upload:
             generation = self._store_generation
             upload = _Delivery(Backlog.UPLOADS, f"storing packs of {subject}", flushed_at)
             if not await self._retry_call(upload, partial(self._context.stores.put_files, packs)):
                 break
             usage = usage or self._meter.take_usage()
+            exclusions = buffer.list_leased_exclusions()
             request = ReportRequest(
-                [completion], [], 0.0, usage, generation, pipeline_digest, buffer.list_leased_exclusions()
+                [completion], [], 0.0, usage, generation, pipeline_digest, exclusions, copy_count
             )
             reply = await self._send_report(subject, request, flushed_at)
+            if reply.needs_upload:  # This repeats while stores have a lower `pack_copies` than the leader.
+                await asyncio.sleep(backoff.record_failure())
         verdicts = reply.verdicts
         self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
         if verdicts and verdicts[0].status == CompletionStatus.SCHEMA_CONFLICT:
@@ -271,14 +276,18 @@ class Outbox:
         await self._retry_call(_Delivery(Backlog.REPORTS, f"reporting {subject}", flushed_at), call_leader)
         return reply
 
+    def _create_backoff(self) -> Backoff:
+        """`hold_s` grows with the fleet, so a larger fleet retries less often."""
+        hold_s = self._context.poller.hold_s
+        return Backoff(MIN_RETRY_DELAY_S * hold_s, hold_s)
+
     async def _retry_call(self, delivery: _Delivery, call: Callable[[], Awaitable[object]]) -> bool:
         """Return True once `call` succeeds, or False if it is refused permanently.
 
         There is no limit on attempts, since results may have taken hours. MAX_UNREPORTED_BYTES bounds them.
         """
         poller, description = self._context.poller, delivery.description
-        # `hold_s` grows with the fleet, so a larger fleet retries less often.
-        backoff = Backoff(MIN_RETRY_DELAY_S * poller.hold_s, poller.hold_s)
+        backoff = self._create_backoff()
 
         def choose_delay(error: RpcError) -> float | None:
             if error.code not in (*RETRYABLE_CODES, ErrorCode.INTERNAL):

@@ -58,6 +58,7 @@ class Auditor:
         self._monitor = monitor
         self._tokens = context.machine.audited_tokens
         self._change_count = int(time.time() * 1e6)  # A restore from a backup repeats terms.
+        self._drained_sites = set(context.machine.ledger.site_modes.drained)
         self._audits: dict[str, CampaignAudit] = {}
         self._observed: dict[str, _ObservedHoldings] = {}
         # Done jobs exist at this site only, so their repair must not wait for fetches over a slow link.
@@ -100,7 +101,9 @@ class Auditor:
         documents = BitMap([DOCUMENTS_BLOCK])
         for audit, reported_blocks in self._list_reported_blocks() if counts else ():
             held_blocks = audit.campaign.ledger.held_blocks
-            unconfirmed_blocks = reported_blocks | audit.find_unconfirmed_blocks()
+            # Intermediates are repaired from local copies only, so they never depend on a drained site.
+            failed_blocks = audit.find_missing_replicas() | (audit.find_failed_blocks() & documents)
+            unconfirmed_blocks = reported_blocks | audit.unchecked_blocks | failed_blocks
             confirmed_blocks = (held_blocks[self._context.site] | documents) - unconfirmed_blocks
             for site in counts:
                 counts[site] += len((held_blocks[site] | documents) - confirmed_blocks)
@@ -159,6 +162,7 @@ class Auditor:
             case LedgerDelta():
                 for change in entry.campaigns:
                     self._observe_ledger_change(change)
+                self._observe_drains()
             case BlockSealed(seal=seal) | Receipt(seal=seal):
                 name, block = seal.manifest.campaign, seal.manifest.block
                 if local_seal := self._audits[name].campaign.get_local_seal(block):
@@ -190,6 +194,16 @@ class Auditor:
             observed.release = campaign.ledger.header.release
             changed_blocks.add(DOCUMENTS_BLOCK)
         self._schedule_blocks(audit, changed_blocks)
+
+    def _observe_drains(self) -> None:
+        """A drain needs new checks, because a file may have been deleted without a new token."""
+        previous_sites = self._drained_sites
+        self._drained_sites = set(self._context.machine.ledger.site_modes.drained)
+        for site in sorted(self._drained_sites - previous_sites - {self._context.site}):
+            for audit in self._audits.values():
+                held_blocks = audit.campaign.ledger.held_blocks
+                blocks = held_blocks[site] & held_blocks[self._context.site]
+                self._schedule_blocks(audit, blocks | BitMap([DOCUMENTS_BLOCK]))
 
     def _observe_tokens(self) -> None:
         if (tokens := self._monitor.get_contents_tokens()) != self._tokens:

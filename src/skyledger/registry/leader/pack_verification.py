@@ -1,14 +1,18 @@
-"""Checks the packs of a report that may have been stored before the last change of a store (P1)."""
+"""Checks the packs of a report that predates a store change, or has a lower `pack_copies` (P1)."""
 
 from collections.abc import Iterable, Mapping
 
 from skyledger.handoff.locator import Locator
+from skyledger.protocol.storage import FetchOptions, Purpose
 from skyledger.protocol.store import MAX_REQUEST_FILES
 from skyledger.protocol.work import ReportRequest, StoreGeneration
 from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.store.concurrency import split_batches
 from skyledger.store.peers import StorePeers
+
+# With Purpose.REPAIR, a report would wait in the stores' repair queue.
+_LOCAL_COPY_OPTIONS = FetchOptions((), Purpose.CHECKPOINT)
 
 
 class PackVerifier:
@@ -24,17 +28,19 @@ class PackVerifier:
 
     async def find_incomplete_reports(self, requests: Mapping[int, ReportRequest]) -> set[int]:
         """Return the keys of the `requests` with a needed pack that has too few copies."""
-        if not self._auditor.has_store_changed:
-            return set()
         generation, get_campaign = self.store_generation, self._context.get_campaign
         packs = [
             (index, pack)
             for index, request in requests.items()
-            if request.store_generation != generation
+            if self._has_too_few_copies(request)
+            or (self._auditor.has_store_changed and request.store_generation != generation)
             for completion in request.completions
             if get_campaign(completion.campaign).is_assigned(completion.block, completion.epoch)
             for pack in completion.packs
         ]
+        # Another upload by the same worker would add no copy.
+        if files := [pack for index, pack in packs if self._has_too_few_copies(requests[index])]:
+            await self._context.stores.ensure_replicas(files, _LOCAL_COPY_OPTIONS)
         indexes = set()
         for batch in split_batches(packs, MAX_REQUEST_FILES):
             holders = await self._locator.find_likely_holders([pack for _, pack in batch], self._copy_count)
@@ -42,6 +48,9 @@ class PackVerifier:
                 if len(stores) < self._copy_count:
                     indexes.add(index)
         return indexes
+
+    def _has_too_few_copies(self, request: ReportRequest) -> bool:
+        return request.pack_copies is not None and request.pack_copies < self._copy_count
 
     def audit_if_outdated(self, requests: Iterable[ReportRequest], generation: StoreGeneration) -> None:
         """Cover a store change between the verification of `requests` at `generation` and their commit."""
