@@ -22,6 +22,8 @@ test: .venv/installed-test
 test-slow: .venv/installed-test
 	$(PYTEST) -m "slow and not known_bug"
 
+# These scripts mostly wait for a timeout.
+test-known-bugs: MAX_TEST_PROCESSES = 14
 test-known-bugs: .venv/installed-test .venv/installed-earlier-builds
 	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/first-release/bin/skyledger OTHER_PYARROW_PATH=$(CURDIR)/.venv/pyarrow-21 \
 		$(PYTEST) -m known_bug -rsX tests/known_bugs

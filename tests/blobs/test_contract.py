@@ -1,8 +1,9 @@
 """What `BlobStore` promises, on every backend."""
 
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from random import Random
 
 import pytest
@@ -91,7 +92,7 @@ def test_failed_put_leaves_the_previous_contents_and_nothing_else(blobs):
 
 
 def test_concurrent_writers_of_one_key_never_expose_a_partial_blob(blobs):
-    contents = Random(0).randbytes(200_000)
+    contents, is_written = Random(0).randbytes(200_000), threading.Event()
 
     def write_and_read(_, retry_count=5):
         try:
@@ -99,9 +100,10 @@ def test_concurrent_writers_of_one_key_never_expose_a_partial_blob(blobs):
         except OSError as error:  # SeaweedFS can fail a contended write, which the stores' callers repeat.
             if "PutObject returned 500" not in str(error) or not retry_count:
                 raise
-            with suppress(FileNotFoundError):
+            with nullcontext() if is_written.is_set() else suppress(FileNotFoundError):
                 assert read_bytes(blobs, KEY) == contents
             return write_and_read(None, retry_count - 1)
+        is_written.set()
         return read_bytes(blobs, KEY)
 
     with ThreadPoolExecutor(4) as executor:

@@ -63,15 +63,15 @@ class Installation:
         directory = f"lib/{name}-1.0.dist-info"
         self.write_files({f"{directory}/METADATA": metadata, f"{directory}/RECORD": "".join(rows)})
 
-    def measure_stage(self, stage, **keys):
+    def pin_stage(self, stage, **keys):
         patch = {"function": "stacking:run", "inputs": ["image"], "outputs": ["coadd"]}
         config = msgspec.convert(
             {"image": {"outputs": ["image"], **stage}, "patch": patch, **keys}, PipelineConfig
         )
-        directory = self.root / "pipeline"
-        return measure_environments(
-            pin_pipeline(resolve_pipeline(config), directory, self.code_digest_version), directory
-        )[0]
+        return pin_pipeline(resolve_pipeline(config), self.root / "pipeline", self.code_digest_version)
+
+    def measure_stage(self, stage, **keys):
+        return measure_environments(self.pin_stage(stage, **keys), self.root / "pipeline")[0]
 
     def check_coverage(self, stage, name):
         environment = self.measure_stage(stage)
@@ -208,6 +208,15 @@ def test_digest_covers_what_the_stage_uses(installation, stage, files, edited_na
         installation.code_digest_version = 3  # Later code digests cover these files themselves.
     installation.write_files(files)
     installation.check_coverage(stage, edited_name)
+
+
+@pytest.mark.parametrize("case", ["sourced file", "wrapped script"])
+def test_current_code_digest_covers_what_a_wrapper_loads(installation, case):
+    stage, files, edited_name = CASES[case]
+    installation.write_files(files)
+    digest = installation.pin_stage(stage).image.files_digest
+    installation.edit_file(edited_name)
+    assert installation.pin_stage(stage).image.files_digest != digest
 
 
 @pytest.mark.parametrize("edited_name", ["first/table.txt", "first/added.py", "required.py", "optional.py"])

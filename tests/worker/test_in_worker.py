@@ -129,6 +129,7 @@ def test_worker_with_an_outdated_library_uses_a_child(
         loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path, allows_in_worker=True)
     )
     group = mock.Mock(pipeline=pipeline, stage=pipeline.stages["image"])
+    assert pipeline.has_outdated_imports
     assert group.stage.function and not LoopGuard(is_enabled=True).allows_stage(group)
 
 

@@ -151,6 +151,7 @@ def test_generator_cannot_skip_a_job_or_finish_it_twice(create_site):
     assert site.list_done_jobs() == [job for job in range(189) if job not in messages]
     assert "without yielding" in messages.pop(list_detectors(site).index(3))
     assert all("already yielded" in message for message in messages.values())
+    assert messages and site.list_done_jobs()
 
 
 def test_generator_that_skips_a_job_fails_only_that_job(create_site):
