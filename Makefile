@@ -25,8 +25,8 @@ test-slow: .venv/installed-test
 # These scripts mostly wait for a timeout.
 test-known-bugs: MAX_TEST_PROCESSES = 14
 test-known-bugs: .venv/installed-test .venv/installed-earlier-builds
-	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/first-release/bin/skyledger OTHER_PYARROW_PATH=$(CURDIR)/.venv/pyarrow-21 \
-		$(PYTEST) -m known_bug -rsX tests/known_bugs
+	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/a5ad806/bin/skyledger SKYLEDGER_8131C54=$(CURDIR)/.venv/8131c54/bin/skyledger \
+		OTHER_PYARROW_PATH=$(CURDIR)/.venv/pyarrow-21 $(PYTEST) -m known_bug -rsX tests/known_bugs
 
 test-examples: .venv/installed-test
 	$(BIN)/pytest examples
@@ -44,12 +44,12 @@ lint: .venv/installed-lint
 	$(@D)/bin/python -m compileall -q src
 	touch $@
 
-# A copy without the history lacks the first release, and the script that needs it then skips.
+# A copy without the history lacks the earlier releases, and the scripts that need them then skip.
 .venv/installed-earlier-builds: | $(BIN)/pip
 	$(BIN)/pip install --quiet --no-deps --upgrade --target .venv/pyarrow-21 pyarrow==21.0.0
-	if git cat-file -e a5ad806; then \
-		$(PYTHON) -m venv --clear .venv/first-release && git archive --output .venv/first-release.tar a5ad806 && \
-		.venv/first-release/bin/pip install --quiet .venv/first-release.tar; fi
+	for commit in a5ad806 8131c54; do if git cat-file -e $$commit; then \
+		$(PYTHON) -m venv --clear .venv/$$commit && git archive --output .venv/$$commit.tar $$commit && \
+		.venv/$$commit/bin/pip install --quiet .venv/$$commit.tar || exit; fi; done
 	touch $@
 
 $(BIN)/pip:

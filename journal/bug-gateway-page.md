@@ -13,3 +13,6 @@ Comparing the header was rejected, because one store that reads wrong bytes woul
 `test_object_of_another_size_confirms_no_write`. The scripted server's default reply gained an `ETag`.
 
 **Cost.** One more read for each request that reports a file as absent.
+
+**Second round.** An independent tester (a model) of the fix lost packs to an empty HTML page with an `ETag`, which read as an empty marker.
+An HTML reply to a read is now an I/O error even without a body (`test_gateway_page_is_not_an_object`).

@@ -20,3 +20,6 @@ Workers [recognize the common causes](bug-positions-in-another-unit.md) in every
 
 **Cost.** One stored policy field, and one call between stores. Publication reads the patch manifests again if the blocks with an emptied patch dropped more rows than the catalog has.
 `status` lacks these counts, so only `release check` and `release publish` show this refusal.
+
+**Third round.** An independent tester (a model) had a correct target list fail as hours, and `on_exhausted = "exclude"` then removed those patches.
+The policy now leaves such a job to the operator. The false failure is open (`tests/known_bugs/known/target_list_fails_as_hours.py`).

@@ -20,3 +20,8 @@ Refusing both would stop every new site that keeps its storage in a local direct
 
 **Cost.** One field in cluster version 4. Every 4 s, also when idle: one log entry, one 4 KiB write and about seven reads, plus one read per store every 5 s and one for each batch that a store uploads. A restore of the storage alone needs one step by the operator.
 A store confirms no write before its first heartbeat is answered. Without a witness it needs one more read for each write, and a leader's reply from the last 20 s. A copy that is newer than the latest generation is not detected by this check.
+
+**Second round.** An independent tester (a model) of the fix found two bugs, which are open because time ran out. Their scripts are in `tests/known_bugs/known`.
+
+- `old_copy_with_empty_marker_is_adopted.py`: an empty marker names no generation, so any copy that has one stays valid. It should hold a token that `status` prints.
+- `damaged_generation_file_stops_site.py`: the next generation needs the committed one, which is a single file. It should have two. The old bug lost data, so the fix stays.

@@ -11,3 +11,6 @@ possibly past the replacement's audit, so the leader now lets that admission exp
 
 **Cost.** One entry type and one snapshot field in cluster version 4. On the stores' own disks, a replacement is admitted 20 s after the old machine's last heartbeat or the leader's election, whichever is later.
 A store that an earlier build replaced waits once too.
+
+**Second round.** An independent tester (a model) of the fix found that a committed incarnation outlives the removal of its store, so a later store of that name is refused.
+This is open (`tests/known_bugs/known/readded_store_is_refused.py`).

@@ -15,3 +15,6 @@ The last two have no test of their own.
 **Tests.** `tests/simulation/test_rolled_back_ledger.py` and `test_worker_loads_and_reports_another_pipeline_with_the_same_version`.
 
 **Cost.** 16 bytes in each report, and the numbers of its excluded jobs. No stored format changes. Wrong results that an earlier build accepted under a label that was used again cannot be detected.
+
+**Second round.** An independent tester (a model) of the fix published an exclusion that a restore had undone, because `_check_ledger_facts` accepts any exhausted job.
+It should do so only for the policy's own exclusions. Time ran out (`tests/known_bugs/known/rolled_back_exclusion_is_published.py`).

@@ -119,6 +119,7 @@ def test_unversioned_bucket_gets_no_request_about_versions(server):
     [
         (200, {}, "maintenance"),
         (200, {}, ""),
+        (200, {"Content-Type": "text/html", "ETag": '"1"'}, ""),
         (200, {"Content-Type": "text/html", "ETag": '"1"'}, "<html></html>"),
         (206, {"Content-Type": "Text/HTML; charset=utf-8", "Content-Range": "bytes 0-6/7"}, "<html/>"),
     ],

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from skyledger.registry.failures import names_infrastructure_fault
 from skyledger.worker.positions import validate_positions
 from tests.simulation.loop import run_simulation
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK
@@ -77,3 +78,9 @@ def test_error_names_the_interpretation(center, positions, expected):
 )
 def test_degrees_are_accepted(center, positions):
     assert validate_positions(build_table(*positions), *center, radius_deg=1.0) is None
+
+
+def test_policy_never_excludes_a_job_for_suspected_positions():
+    with pytest.raises(ValueError, match="ra is in hours") as failure:
+        validate_positions(pa.table({"ra": [0.1], "dec": [20.0]}), 1.5, 20, 0.5)
+    assert names_infrastructure_fault(str(failure.value))

@@ -199,9 +199,9 @@ def _merge_parts(parts: Iterable[Buffer], part_bytes: int) -> Iterator[bytes]:
 
 
 def _is_gateway_page(operation: str, reply: Any) -> bool:
-    """A maintenance or login page may have status 200. Swift labels its empty replies as HTML."""
+    """A maintenance or login page may have status 200. Swift labels its empty replies to writes as HTML."""
     status, headers = reply["ResponseMetadata"]["HTTPStatusCode"], reply["ResponseMetadata"]["HTTPHeaders"]
-    has_body = status != 204 and headers.get("content-length") != "0"
+    has_body = operation == "get_object" or (status != 204 and headers.get("content-length") != "0")
     if has_body and headers.get("content-type", "").lower().startswith("text/html"):
         return True
     return operation == "get_object" and "ContentRange" not in reply and "ETag" not in reply
