@@ -30,3 +30,9 @@ Raising `ImportError` in the hook would let `except ImportError` pick a default,
 **Cost.** A new digest version. A stage that gains a file runs again in its first successor; one that declared its files keeps its digests.
 Sites need every script that a pattern matches. A function's child runs a hook for each audit event. An editor's swap file
 in a wholly covered directory discards the running attempts.
+
+**Third round.** An independent tester (a model) of 6faf6ea found three bugs, which are open because time ran out. Their scripts are in `tests/known_bugs/workers`.
+
+- `digest_omits_conditionally_written_script.py`: `mask_generated_paths` ignores control flow. It should mask only computed file names.
+- `wrapped_unpickler_reuses_stale_patches.py`: `_can_unpickle_inputs` should read all covered files of the patch stage.
+- `library_beside_linked_module_fails_jobs.py`: `_list_exempt_paths` should exempt the other packages of a link target's directory on `sys.path`.

@@ -19,3 +19,6 @@ A commented header was ignored, so `# detector,visit` swapped the columns. It no
 **Rejected.** Refusing every unknown column, which breaks files with notes.
 
 **Cost.** `CampaignSpec.key_columns`. A list of whole exposures with a column of small integers, such as `exptime`, is refused until that column is removed.
+
+**Still open.** An independent tester (a model) of c80846a excluded exposures with numbers below `# patch_id`, since only the whole names `patch` and `patches` are matched.
+Time ran out (`tests/known_bugs/workers/patch_id_comment_excludes_exposures.py`).
