@@ -49,7 +49,8 @@ def test_pilots_start_drain_and_are_replaced(run_with_slurm, run_command, cluste
     wait_until(lambda: list_states() == ["COMPLETED"])
     assert start_pilot() != job_id
     assert run_pilots("--count=0", "--interval=0.2")["draining"] == []
-    assert list_states() == ["COMPLETED"] * 2
+    assert set(list_states()) <= {"COMPLETED", "COMPLETING"}  # Slurm cleans up after the pilot has exited.
+    wait_until(lambda: list_states() == ["COMPLETED"] * 2)
     start_pilot()
     wait_until(lambda: ".0" in run_with_slurm("squeue", "--all", "--steps", "--format=%i"))
     # The pilot must drain at the start of its GraceTime, which is an hour.

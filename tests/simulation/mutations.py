@@ -109,7 +109,10 @@ def _take_over_only_when_all_is_sealed(balancer, owner):
 
 
 MUTATIONS = {
-    "no_r2_copies": {"skyledger.worker.service.StoreClient": _create_single_copy_client},
+    "no_r2_copies": {
+        "skyledger.worker.service.StoreClient": _create_single_copy_client,
+        "skyledger.registry.leader.pack_verification.PackVerifier._has_too_few_copies": lambda *_: False,
+    },
     "no_r2_fsync": {"tests.simulation.invariants.files.StoreDisk.sync_directory": lambda *_: None},
     "no_r3": {"skyledger.registry.progress.BlockProgress.record_completion": _record_duplicates_as_new},
     "no_r4": {_GET_READABLE_MANIFEST: _read_any_stored_version},

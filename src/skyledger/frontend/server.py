@@ -46,6 +46,7 @@ class FrontEnd:
         self._has_changes = asyncio.Event()
         self._has_stores = False
         self._loop_delay_s = 0.0
+        self._expiry_due_at = math.inf
         self._leader_lost_at: float | None = -math.inf  # A store of another cluster never finds one (R13).
         network.register_handler(POLL_WORK, self._poll_work)
         network.register_handler(REPORT_WORK, self._reports.report_work)
@@ -108,7 +109,7 @@ class FrontEnd:
     async def _expire_workers(self) -> None:
         while True:
             # After a stall of this process, the heartbeats in its sockets must be read first.
-            due_at = get_time() + EXPIRY_INTERVAL_S
+            due_at = self._expiry_due_at = get_time() + EXPIRY_INTERVAL_S
             await asyncio.sleep(EXPIRY_INTERVAL_S)
             self._loop_delay_s = max(get_time() - due_at, (1 - SMOOTHING_FACTOR) * self._loop_delay_s)
             self._workers.expire_workers(due_at)
@@ -145,7 +146,8 @@ class FrontEnd:
             polls=polls,
             worker_timeout_s=compute_worker_timeout(workers.hold_s),
             queue_delay_s=max(poll_delay_s, self._reports.measure_queue_delay(now)),
-            loop_delay_s=self._loop_delay_s,
+            # An overdue timer shows a slow loop before its callback can record the delay.
+            loop_delay_s=max(self._loop_delay_s, now - self._expiry_due_at),
         )
         response = await self._leader.call_once(RELAY_POLLS, batch, timeout_s=REPORT_TIMEOUT_S)
         self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s
