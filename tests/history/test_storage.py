@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -37,4 +38,10 @@ def test_promises_hold_with_one_site_on_each_backend(tmp_path: Path) -> None:
     assert coverage["unmount_faults"] and coverage["s3_throttled_faults"] and coverage["exports"]
     data_directory = tmp_path / "cluster" / "data"
     assert {path.parts[-3].partition("-")[0] for path in data_directory.glob("*/files/*")} == {"northmoor"}
-    assert list(data_directory.glob("lyra-storage/*/lyra/files/history/*/*+published+*"))
+    # Shards can move away while Lyra's storage is unmounted, so the provenance says what it must hold.
+    (lyra_directory,) = data_directory.glob("lyra-storage/*/lyra/files/history")
+    manifest_paths = list(tmp_path.glob("release/provenance/*/*.parquet"))
+    assert manifest_paths and list(lyra_directory.glob("*/*+*"))
+    for path in manifest_paths:
+        if any(row["site"] == "lyra" and row.get("catalog_size") for row in pq.read_table(path).to_pylist()):
+            assert list(lyra_directory.glob(f"{int(path.stem.removeprefix('block-'))}/*+published+*"))
