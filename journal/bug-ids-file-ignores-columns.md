@@ -20,5 +20,6 @@ A commented header was ignored, so `# detector,visit` swapped the columns. It no
 
 **Cost.** `CampaignSpec.key_columns`. A list of whole exposures with a column of small integers, such as `exptime`, is refused until that column is removed.
 
-**Still open.** An independent tester (a model) of c80846a excluded exposures with numbers below `# patch_id`, since only the whole names `patch` and `patches` are matched.
-Time ran out (`tests/known_bugs/workers/patch_id_comment_excludes_exposures.py`).
+**Second find.** An independent tester (a model) of c80846a excluded exposures with numbers below `# patch_id`, since only `patch` and `patches` were matched.
+Any comment that mentions patches is now refused if every row has a patch of the plan, so a note above a list of exposures stays valid.
+Values such as `det5` count as detectors, and `patch` beside `tract` is refused because it is no HEALPix index.

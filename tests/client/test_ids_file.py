@@ -56,6 +56,12 @@ def test_columns_without_detector_names_are_ignored(tmp_path):
         ("visit,bad\n12,0 1", {}, "'bad' may hold detectors"),
         ('visit,bad\n12,"[0, 1]"', {}, "'bad' may hold detectors"),
         ("visit,bad\n12,0-1", {}, "'bad' may hold detectors"),
+        ("visit,bad\n12,det5", {}, "'bad' may hold detectors"),
+        ("visit,note\n12,hot pixels on CCD_05", {}, "'note' may hold detectors"),
+        ("tract,patch\n9813,5", {}, "'tract'"),
+        ("# patch_id\n1", {}, "line 1: the comment"),
+        ("# healpix\n1", {}, "line 1: the comment"),
+        ("# tract,patch\n0,1", {}, "line 1: the comment"),
         ("# detector,id\n1,0", {}, "line 1: the comment"),
         ("# detector,visit\n# checked\n1,0", {}, "line 1: the comment"),
         ("# chip,image\n1,0", {}, "line 1: the comment"),
@@ -98,3 +104,12 @@ def test_comment_that_agrees_with_the_default_columns_is_ignored(tmp_path, comme
 def test_dates_and_decimal_numbers_are_not_detectors(tmp_path):
     text = "visit,date,details\n12,2025-01-01 01:00:01,seeing 1.7"
     assert parse_text(tmp_path, text, {}) == ([("12", None)], [])
+
+
+@pytest.mark.parametrize("comment", ["# Bad patches of March", "# PATCH numbers\n# checked"])
+def test_comment_about_patches_is_refused_only_if_the_rows_may_be_patches(tmp_path, comment):
+    plan = build_small_plan(0)
+    with pytest.raises(InputError, match="line 1: the comment"):
+        parse_text(tmp_path, f"{comment}\n{plan.patches[0]}", {}, plan)
+    exposure_id = str(plan.patches[-1] + 1)
+    assert parse_text(tmp_path, f"{comment}\n{exposure_id}", {}, plan) == ([(exposure_id, None)], [])

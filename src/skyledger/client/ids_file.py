@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from skyledger.client.lookup import find_detector, find_exposure
+from skyledger.client.lookup import find_detector, find_exposure, is_patch
 from skyledger.plan.plan import Plan
 from skyledger.plan.tables.selection import COLUMN_NAMES
 from skyledger.system.errors import InputError
@@ -27,8 +27,9 @@ _NAME_PATTERNS = {
         r"detector|det(s|num|id|no|name|$)|ccd|chip|sensor|^raft|camcol|^(sca|hdu|ext)s?$"
     ),
     "id": re.compile(r"^(id|visit|exposure|exp|frame)s?$"),
-    "patch": re.compile(r"^patch(es)?$"),
+    "patch": re.compile(r"^patch(es|ids?|num(ber)?s?|no|index)?$|^healpix"),
 }
+_LABELLED_DETECTOR = re.compile(r"(det(ector)?|ccd|chip|sensor|sca|hdu|ext)[\W_]*\d+", re.IGNORECASE)
 
 
 class _Row(NamedTuple):
@@ -111,6 +112,10 @@ def _parse_header(names: list[str], key_columns: Mapping[str, str]) -> list[str]
 
 def _check_header(path: Path, names: list[str], keys: list[str], key_columns: Mapping[str, str]) -> None:
     normalized_names = list(map(normalize_name, names))
+    if "patch" in keys and any(name.startswith("tract") for name in normalized_names):
+        raise InputError(
+            f"{path}: `patch` must be a HEALPix index, but a column 'tract' suggests a number within a tract"
+        )
     for key in filter(keys.__contains__, _SELECTING_KEYS):
         name = normalized_names[keys.index(key)]
         # An exposure table with both columns has its ids in `id`, and exposure times in `exposure`.
@@ -146,6 +151,7 @@ def _check_unknown_columns(
             _guess_key(names[index], {}) == "detector"
             or not name_parts.isdisjoint(map(normalize_name, tokens | joined_cells))
             or _has_match(find_detector, plan, tokens)
+            or any(map(_LABELLED_DETECTOR.fullmatch, tokens))
         ):
             raise InputError(
                 f"{path}: column {names[index]!r} may hold detectors; list one in each row of a column "
@@ -175,6 +181,11 @@ def _check_comments(
     may_be_swapped = has_unnamed_pairs and all(
         _has_match(find_exposure, plan, [cell]) for cell in second_cells
     )
+    may_be_patches = header is None and all(
+        any(cell.isdecimal() and is_patch(plan, int(cell)) for cell in row.cells)
+        for row in file.rows
+        if not row.is_comment
+    )
     for row in file.rows[file.rows.index(header) + 1 if header else 0 :]:
         if not row.is_comment:
             continue
@@ -183,7 +194,8 @@ def _check_comments(
         word_keys = [key for word in words if (key := _guess_key(word, key_columns))]
         if (
             (all(cell_keys) and {"id", "patch"} & set(cell_keys) and cell_keys != keys[: len(cell_keys)])
-            or (has_unnamed_pairs and cell_keys in (["id", ""], ["detector", ""]))
+            or (may_be_patches and "patch" in word_keys)
+            or (has_unnamed_pairs and cell_keys in (["id", ""], ["detector", ""], ["", "patch"]))
             or (may_be_swapped and (cell_keys == ["", "id"] or word_keys[:1] == ["detector"]))
         ):
             raise InputError(

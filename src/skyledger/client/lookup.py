@@ -26,10 +26,14 @@ def find_job(expander: PlanExpander, key: JobKey) -> JobRef:
 def find_patch_job(expander: PlanExpander, patch: int) -> JobRef:
     """Raises `InputError` unless the plan has a job for `patch`."""
     plan = expander.plan
-    index = int(np.searchsorted(plan.patches, patch)) if 0 <= patch <= int(plan.patches[-1]) else 0
-    if int(plan.patches[index]) != patch:
+    if not is_patch(plan, patch):
         raise InputError(f"patch {patch} (order {plan.patch_order}) is not in the plan: no image overlaps it")
     return locate_patches(plan, [patch])[0]
+
+
+def is_patch(plan: Plan, patch: int) -> bool:
+    index = int(np.searchsorted(plan.patches, patch)) if 0 <= patch <= int(plan.patches[-1]) else 0
+    return int(plan.patches[index]) == patch
 
 
 def locate_patches(plan: Plan, patches: list[int]) -> list[JobRef]:
