@@ -1,13 +1,15 @@
 import datetime
 import json
 import shutil
+from unittest import mock
 
 import pytest
 from cryptography import x509
 
-from skyledger.config.cluster import Role, load_cluster
+from skyledger.config.cluster import ClusterConfig, Role, load_cluster
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials, find_local_site
+from skyledger.node.formation import read_seed
 from skyledger.system.errors import InputError
 
 
@@ -55,6 +57,32 @@ def test_missing_certificate_is_reissued_for_the_existing_key(run_init, tmp_path
     path.unlink()
     assert run_init()["certificates"] == [str(path)]
     assert read_files(tmp_path, "*.key") == keys
+
+
+def test_renewal_reports_a_key_that_it_had_to_create(run_init, tmp_path):
+    run_init()
+    paths = [tmp_path / f"certificates/lyra/store.{suffix}" for suffix in ("crt", "key")]
+    for path in paths:
+        path.unlink()
+    assert run_init()["certificates"] == list(map(str, paths))
+
+
+def test_repeated_init_completes_an_interrupted_seed(run_init, tmp_path):
+    def fail_midway(disk):
+        disk.make_directory("registry")
+        raise OSError("no space")
+
+    with mock.patch("skyledger.node.setup.initialize_registry", fail_midway):
+        assert run_init()["exit_code"] == 1
+    assert len(run_init()["seed_directories"]) == 9
+    seeds = [read_seed(path).keys() for path in (tmp_path / "seeds").iterdir()]
+    assert seeds[0] and seeds == [seeds[0]] * 9
+
+
+def test_digest_ignores_the_order_of_sites(cluster_path):
+    cluster = load_cluster(cluster_path)
+    reordered = ClusterConfig(dict(reversed(cluster.sites.items())))
+    assert reordered.compute_digest() == cluster.compute_digest()
 
 
 def test_sites_exchange_only_authority_certificates(run_init, run_command, cluster_path, tmp_path_factory):

@@ -3,6 +3,7 @@ import asyncio
 from skyledger.config.cluster import Role
 from skyledger.deploy import supervisor
 from skyledger.deploy.assignment import NodeCommand
+from skyledger.deploy.control import find_supervisor
 from tests.net.harness import wait_until
 
 SCRIPT = 'if [ "$1" = store ]; then exit 4; else exit 1; fi'
@@ -24,6 +25,25 @@ def test_supervisor_restarts_a_crashed_node_but_not_a_refused_one(tmp_path, monk
         crashed, refused = machine._get_status().processes
         assert (crashed.is_refused, refused.is_refused, refused.exit_count) == (False, True, 1)
         machine._request_stop(0)
+        await task
+
+    asyncio.run(run())
+
+
+def test_start_waits_for_a_stopping_supervisor(tmp_path, monkeypatch):
+    """The worker ignores SIGTERM, as one with a running job does."""
+    script = f"trap '' TERM; touch {tmp_path}/ready; exec sleep 60"
+    monkeypatch.setattr(supervisor, "SKYLEDGER_COMMAND", ("/bin/sh", "-c", script))
+    cluster_path = tmp_path / "cluster.toml"
+    commands = [NodeCommand("a-worker-0", "a", Role.WORKER, cluster_path)]
+
+    async def run():
+        machine = supervisor.Supervisor(cluster_path, commands, tmp_path)
+        task = asyncio.create_task(machine.run())
+        await wait_until((tmp_path / "ready").exists)
+        assert await asyncio.to_thread(find_supervisor, cluster_path)
+        machine._request_stop(0.5)
+        assert await asyncio.to_thread(find_supervisor, cluster_path) is None
         await task
 
     asyncio.run(run())

@@ -35,7 +35,7 @@ def test_changed_cap_is_reloaded_and_keeps_the_digest(tmp_path, monkeypatch):
     assert load_cluster(path).compute_digest() == cluster.compute_digest()
 
     async def wait_for_reload():
-        watcher = asyncio.create_task(reloading.watch_cluster_file(cluster, path))
+        watcher = asyncio.create_task(reloading.ClusterFileWatcher(cluster, path).run())
         await wait_until(lambda: cluster.get_link_caps("a") == {"c": 7})
         watcher.cancel()
 

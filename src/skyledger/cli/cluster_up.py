@@ -12,6 +12,7 @@ from skyledger.cli.common import (
     JsonOption,
     create_directory,
     create_duration_option,
+    print_diagnostic,
     print_json,
 )
 from skyledger.config.cluster import load_cluster
@@ -21,6 +22,7 @@ from skyledger.deploy.control import (
     ControlRequest,
     SupervisorStatus,
     call_supervisor,
+    find_supervisor,
     start_supervisor,
 )
 from skyledger.deploy.supervisor import DEFAULT_STOP_TIMEOUT_S, Supervisor
@@ -61,7 +63,7 @@ def start_machine(
         configure_logging(f"supervisor-{hosts[0]}", None)
         asyncio.run(Supervisor(cluster_path, commands, log_directory).run())
         return
-    status = call_supervisor(cluster_path, ControlRequest())
+    status = find_supervisor(cluster_path, lambda: print_diagnostic("waiting for `cluster down` to finish"))
     was_running = status is not None
     if status is None:
         options = [f"--data-directory={data_directory}", f"--log-directory={log_directory}"]

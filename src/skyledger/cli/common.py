@@ -125,6 +125,8 @@ async def open_operator(
 ) -> AsyncIterator["OperatorClient"]:
     from skyledger.client.operator import OperatorClient
     from skyledger.node.discovery import watch_cluster_id
+    from skyledger.node.reloading import ClusterFileWatcher
+    from skyledger.system.concurrency import open_background_tasks
 
     cluster = load_cluster(cluster_path)
     async with open_operator_network(cluster, cluster_path.parent, site, role) as network:
@@ -133,7 +135,9 @@ async def open_operator(
             client.report_partial_effect(),
             client.explain_outage(),
             watch_cluster_id(cluster, network),
+            open_background_tasks() as start_task,
         ):
+            start_task(ClusterFileWatcher(cluster, cluster_path).run())
             yield client
 
 

@@ -38,7 +38,7 @@ from skyledger.node.diagnostics import Diagnostics
 from skyledger.node.directory import lock_data_directory
 from skyledger.node.discovery import follow_running_cluster
 from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
-from skyledger.node.reloading import watch_cluster_file
+from skyledger.node.reloading import ClusterFileWatcher
 from skyledger.node.runtime import open_runtime_disk
 from skyledger.node.stamp import check_directory
 from skyledger.protocol.resources import (
@@ -81,6 +81,7 @@ def serve_registry(
     from skyledger.node.registry import run_registry
 
     cluster = load_cluster(cluster_path)
+    watcher = ClusterFileWatcher(cluster, cluster_path)
     node = _find_node(cluster, name, Role.REGISTRY)
     disk = _open_disk(cluster, cluster_path, name, data_directory)
     if runtime_directory is None:
@@ -92,7 +93,12 @@ def serve_registry(
     async def run_node(network: Network) -> None:
         formation = Formation(name, cluster, network, disk, seed, Random())
         diagnostics = Diagnostics(
-            name, cluster, cluster_path.parent, network, disk, lambda: formation.wait_reason
+            name,
+            cluster,
+            cluster_path.parent,
+            network,
+            disk,
+            lambda: formation.wait_reason or watcher.problem,
         )
         diagnostics.register_handlers()
         async with formation.join_cluster():
@@ -101,7 +107,7 @@ def serve_registry(
             )
 
     with lock_data_directory(disk.root):
-        _serve_node(cluster, cluster_path, Identity(node.site, node.role), name, as_json, run_node)
+        _serve_node(watcher, Identity(node.site, node.role), name, as_json, run_node)
 
 
 def serve_store(
@@ -115,12 +121,13 @@ def serve_store(
     from skyledger.frontend.process import FrontEndProcess, serve_passed_connections
 
     cluster = load_cluster(cluster_path)
+    watcher = ClusterFileWatcher(cluster, cluster_path)
     node = _find_node(cluster, name, Role.STORE)
 
     def run_front_end(channel: socket.socket) -> None:
         configure_logging(name, node.site)
         serve = partial(serve_passed_connections, name, cluster, cluster_path.parent, channel)
-        run_coroutine(_run_with_maintenance(cluster, cluster_path, serve))
+        run_coroutine(_run_with_maintenance(watcher, serve))
 
     front_end = FrontEndProcess(run_front_end)
     from skyledger.node.store import run_store  # After the fork, because pyarrow starts threads.
@@ -130,7 +137,12 @@ def serve_store(
     async def run_node(network: Network) -> None:
         formation = Formation(name, cluster, network, disk, {}, Random())
         diagnostics = Diagnostics(
-            name, cluster, cluster_path.parent, network, disk, lambda: formation.wait_reason
+            name,
+            cluster,
+            cluster_path.parent,
+            network,
+            disk,
+            lambda: formation.wait_reason or watcher.problem,
         )
         diagnostics.register_handlers()
         async with formation.join_cluster(), open_background_tasks() as start_task:
@@ -139,7 +151,7 @@ def serve_store(
 
     with lock_data_directory(disk.root):
         identity = Identity(node.site, node.role)
-        _serve_node(cluster, cluster_path, identity, name, as_json, run_node, front_end.pass_connection)
+        _serve_node(watcher, identity, name, as_json, run_node, front_end.pass_connection)
 
 
 def serve_worker(
@@ -268,7 +280,7 @@ def serve_worker(
                 loop.add_signal_handler(signal.SIGRTMIN, pack.replace_oldest_worker)
                 await pack.run(worker_count)
 
-    _serve_node(cluster, cluster_path, identity, worker_name, as_json, run_node)
+    _serve_node(ClusterFileWatcher(cluster, cluster_path), identity, worker_name, as_json, run_node)
 
 
 def _find_node(cluster: ClusterConfig, name: str, role: Role) -> Node:
@@ -288,8 +300,7 @@ def _open_disk(
 
 
 def _serve_node(
-    cluster: ClusterConfig,
-    cluster_path: Path,
+    watcher: ClusterFileWatcher,
     identity: Identity,
     name: str,
     as_json: bool,
@@ -300,12 +311,12 @@ def _serve_node(
 
     async def serve_forever() -> None:
         async with open_network(
-            cluster, cluster_path.parent, identity, name, None, pass_to_front_end
+            watcher.cluster, watcher.cluster_path.parent, identity, name, None, pass_to_front_end
         ) as network:
             if as_json:
                 print_json({"name": name, "site": identity.site, "role": identity.role, "pid": os.getpid()})
             logging.getLogger(__name__).info("%s started", name)
-            await _run_with_maintenance(cluster, cluster_path, partial(run_node, network))
+            await _run_with_maintenance(watcher, partial(run_node, network))
 
     configure_logging(name, identity.site)
     gc.freeze()  # A collection stops every thread, so it should not also visit the imported modules.
@@ -313,10 +324,8 @@ def _serve_node(
         run_coroutine(serve_forever())
 
 
-async def _run_with_maintenance(
-    cluster: ClusterConfig, cluster_path: Path, run: Callable[[], Awaitable[None]]
-) -> None:
+async def _run_with_maintenance(watcher: ClusterFileWatcher, run: Callable[[], Awaitable[None]]) -> None:
     async with open_background_tasks() as start_task:
-        start_task(watch_cluster_file(cluster, cluster_path))
+        start_task(watcher.run())
         start_task(collect_garbage_on_growth())
         await run()

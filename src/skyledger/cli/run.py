@@ -15,12 +15,13 @@ from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario, load_scenario
 from skyledger.pipeline.loader import verify_pipeline
 from skyledger.pipeline.versions import pin_pipeline
+from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.cluster import TestbedOptions
 from skyledger.testbed.disks import remove_path
 from skyledger.testbed.output import OutputPaths
 from skyledger.testbed.progress import open_progress_display
 from skyledger.testbed.report import Report
-from skyledger.testbed.runner import run_scenario, verify_output
+from skyledger.testbed.runner import report_failed_start, run_scenario, verify_output
 from skyledger.worker.processes.inspection import load_stages
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
@@ -53,10 +54,14 @@ def run_scenario_file(
     as_json: JsonOption = False,
 ) -> None:
     """Start three sites on this machine, run a scenario with its faults, and export the release."""
-    scenario = load_scenario(scenario_path)
+    try:
+        scenario = load_scenario(scenario_path)
+        _check_pipeline(scenario)
+    except SkyledgerError as error:
+        report_failed_start(output_directory, error)
+        raise
     has_user_code = scenario.campaign.pipeline.synthetic is None
     options = TestbedOptions(keep_data=keep_data, serve_dashboards=dashboard, restart_workers=has_user_code)
-    _check_pipeline(scenario)
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)
         report = run_coroutine(_cancel_on_signal(run))

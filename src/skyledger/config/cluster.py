@@ -157,8 +157,8 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
 
     def compute_digest(self) -> str:
         """Cover what all copies of the file must agree on. The other keys are each site's own settings."""
-        shared = [self.nodes, [self.get_pack_copies(site) for site in self.sites]]
-        return hashlib.sha256(msgspec.json.encode(shared)).hexdigest()
+        shared = [self.nodes, {site: self.get_pack_copies(site) for site in self.sites}]
+        return hashlib.sha256(msgspec.json.encode(shared, order="sorted")).hexdigest()
 
     def find_proxy(self, site: str, peer_site: str) -> ProxyConfig | None:
         return next((proxy for proxy in self.proxies if {*proxy.sites} == {site, peer_site}), None)

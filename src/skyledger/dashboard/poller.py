@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
-from skyledger.client.polling import LEADER_TIMEOUT_S, update_ledger
+from skyledger.client.polling import LEADER_TIMEOUT_S, LedgerFollower
 from skyledger.client.quorums import find_quorum_problems
 from skyledger.dashboard import view
 from skyledger.dashboard.checklist import build_checklist
@@ -17,7 +17,6 @@ from skyledger.dashboard.shards import classify_shards
 from skyledger.dashboard.skymap import SkyMap, build_sky_map
 from skyledger.dashboard.view import View
 from skyledger.ledger.next_steps import describe_next_step
-from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.jobs import LIST_FAILURES
 from skyledger.protocol.monitoring import GET_SITE_REPORTS
@@ -37,7 +36,7 @@ class Poller:
         self.view = View(client.site)
         self.sky_map: SkyMap | None = None
         self._client = client
-        self._ledger = Ledger()
+        self._follower = LedgerFollower(client)
         self._history = RateHistory()
         self._links = LinkHistory()
 
@@ -76,7 +75,7 @@ class Poller:
             await asyncio.sleep(FAILURE_POLL_INTERVAL_S)
 
     async def _update_sky_map(self) -> None:
-        campaign = self._ledger.latest_campaign
+        campaign = self._follower.ledger.latest_campaign
         if campaign is None or (self.sky_map and self.sky_map.campaign == campaign.name):
             return
         try:
@@ -99,10 +98,12 @@ class Poller:
             self.view.problems = list(find_quorum_problems(self.view.site, self.view.registry_nodes))
 
     async def _poll_leader(self) -> View:
-        client, previous_campaign = self._client, self._ledger.latest_campaign
-        await update_ledger(self._ledger, client, client.site)
-        if (campaign := self._ledger.latest_campaign) is not previous_campaign:
+        client, previous_campaign = self._client, self._follower.ledger.latest_campaign
+        await self._follower.update_ledger(client.site)
+        if (campaign := self._follower.ledger.latest_campaign) is not previous_campaign:
             self._history = RateHistory()
+            if previous_campaign and (campaign is None or campaign.spec != previous_campaign.spec):
+                self.sky_map = None  # After a restore, the same name may have another plan.
         reports = await client.call_leader(GET_SITE_REPORTS, None, timeout_s=LEADER_TIMEOUT_S)
         status = await client.get_status(campaign.name if campaign else None, timeout_s=LEADER_TIMEOUT_S)
 
@@ -121,7 +122,7 @@ class Poller:
             result.checklist = build_checklist(status, campaign, reports)
             result.exclusions = view.count_exclusions(campaign)
             result.failures = self.view.failures if campaign is previous_campaign else []
-            campaigns = self._ledger.campaigns.values()
+            campaigns = self._follower.ledger.campaigns.values()
             result.superseded_campaign = next(
                 (each.name for each in campaigns if each.superseded_by == campaign.name), None
             )

@@ -11,7 +11,7 @@ import socket
 import struct
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -22,6 +22,7 @@ from skyledger.system.errors import SkyledgerError
 REPLY_TIMEOUT_S = 60.0
 MAX_STOP_TIMEOUT_S = 1_000_000  # A socket's timeout overflows at 2**31 ms.
 START_POLL_INTERVAL_S = 0.05
+STOP_POLL_INTERVAL_S = 0.25
 
 _PEER_CREDENTIALS = struct.Struct("iII")  # pid, uid, gid
 
@@ -42,6 +43,7 @@ class ProcessStatus(msgspec.Struct, frozen=True):
 class SupervisorStatus(msgspec.Struct, frozen=True):
     pid: int
     processes: list[ProcessStatus]
+    is_stopping: bool = False
 
 
 def bind_control_socket(cluster_path: Path) -> socket.socket:
@@ -81,6 +83,19 @@ def call_supervisor(cluster_path: Path, request: ControlRequest) -> SupervisorSt
     return msgspec.json.decode(reply, type=SupervisorStatus) if reply else None
 
 
+def find_supervisor(
+    cluster_path: Path, report_wait: Callable[[], None] = lambda: None
+) -> SupervisorStatus | None:
+    """Return the status of a supervisor that keeps running. Wait for the exit of one that is stopping."""
+    status = call_supervisor(cluster_path, ControlRequest())
+    if status and status.is_stopping:
+        report_wait()
+    while status and status.is_stopping:
+        time.sleep(STOP_POLL_INTERVAL_S)
+        status = call_supervisor(cluster_path, ControlRequest())
+    return status
+
+
 def start_supervisor(cluster_path: Path, options: Sequence[str], log_path: Path) -> SupervisorStatus:
     """Run `cluster up --foreground` with `options` in a new session, and wait until it answers."""
     with log_path.open("ab") as log:
@@ -95,7 +110,7 @@ def start_supervisor(cluster_path: Path, options: Sequence[str], log_path: Path)
     while True:
         has_failed = child.poll() is not None or time.monotonic() > deadline
         # A concurrent command may have started the supervisor that answers.
-        if status := call_supervisor(cluster_path, ControlRequest()):
+        if status := find_supervisor(cluster_path):
             return status
         if has_failed:
             child.kill()

@@ -127,4 +127,4 @@ class Supervisor:
             )
             for command, each in self._processes.items()
         ]
-        return SupervisorStatus(os.getpid(), processes)
+        return SupervisorStatus(os.getpid(), processes, self._stop_requested.is_set())

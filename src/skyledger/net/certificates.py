@@ -32,7 +32,7 @@ PrivateKey = ec.EllipticCurvePrivateKey
 
 
 def create_certificates(cluster: ClusterConfig, directory: Path, sites: Sequence[str] = ()) -> list[Path]:
-    """Create the missing certificates of `sites` (default: all), and return their paths."""
+    """Create the missing certificates of `sites` (default: all), and return the paths to distribute."""
     return [path for site in sites or cluster.sites for path in _create_site_certificates(directory, site)]
 
 
@@ -87,6 +87,9 @@ def _create_site_certificates(directory: Path, site: str) -> list[Path]:
     is_new_site = len(missing_paths) == len(paths)
     if not is_new_site and not authority_key_path.exists():
         return []  # The CA is on another machine.
+    # A renewed certificate is useless without its key, so a new one must be distributed too.
+    key_paths = [] if is_new_site else [get_key_path(directory, site, stem) for stem in missing_paths]
+    new_key_paths = [path for path in key_paths if not path.exists()]
     authority_key = _load_or_create_key(authority_key_path)
     if AUTHORITY in missing_paths:
         _write_certificate(paths[AUTHORITY], issue_authority_certificate(site, authority_key))
@@ -96,7 +99,7 @@ def _create_site_certificates(directory: Path, site: str) -> list[Path]:
             key = _load_or_create_key(get_key_path(directory, site, role))
             certificate = issue_role_certificate(Identity(site, role), key, authority, authority_key)
             _write_certificate(paths[role], certificate)
-    return list(missing_paths.values())
+    return [*missing_paths.values(), *new_key_paths]
 
 
 def _build_subject(site: str, stem: str) -> x509.Name:

@@ -14,19 +14,29 @@ logger = logging.getLogger(__name__)
 RELOAD_INTERVAL_S = 5.0
 
 
-async def watch_cluster_file(cluster: ClusterConfig, cluster_path: Path) -> None:
-    """Run until cancelled. Other changes to the file take effect at the next start."""
-    applied_contents = None
-    while True:
-        await asyncio.sleep(RELOAD_INTERVAL_S)
-        try:
-            if (contents := await asyncio.to_thread(cluster_path.read_bytes)) != applied_contents:
-                applied_contents = contents
-                new_cluster = await asyncio.to_thread(load_cluster, cluster_path)
-                _update_addresses(cluster, new_cluster)
-                _update_link_caps(cluster, new_cluster)
-        except (OSError, InputError) as error:
-            logger.warning("keeping the current addresses and link caps: %s", error)
+class ClusterFileWatcher:
+    """Other changes to the file take effect at the next start."""
+
+    def __init__(self, cluster: ClusterConfig, cluster_path: Path) -> None:
+        self.cluster = cluster
+        self.cluster_path = cluster_path
+        self.problem: str | None = None
+
+    async def run(self) -> None:
+        applied_contents = None
+        while True:
+            await asyncio.sleep(RELOAD_INTERVAL_S)
+            try:
+                if (contents := await asyncio.to_thread(self.cluster_path.read_bytes)) != applied_contents:
+                    new_cluster = await asyncio.to_thread(load_cluster, self.cluster_path)
+                    _update_addresses(self.cluster, new_cluster)
+                    _update_link_caps(self.cluster, new_cluster)
+                applied_contents, self.problem = contents, None
+            except (OSError, InputError) as error:
+                problem = f"keeping the current addresses and link caps: {error}"
+                if problem != self.problem:
+                    logger.warning("%s", problem)
+                self.problem = problem
 
 
 def _update_addresses(cluster: ClusterConfig, new_cluster: ClusterConfig) -> None:

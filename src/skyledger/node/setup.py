@@ -1,5 +1,6 @@
 """Initializes a new cluster: the seeds of its registry directories, and certificates."""
 
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -47,12 +48,16 @@ def _initialize_site(cluster: ClusterConfig, directory: Path, site: str) -> list
     created_paths = []
     for name in cluster.list_nodes(site, Role.REGISTRY):
         seed_directory = directory / SEED_DIRECTORY / name
-        disk = LocalDisk(seed_directory)
-        if not disk.list_directory(""):
-            initialize_registry(disk)
+        if not any(seed_directory.glob("*")):
+            # The rename makes an interrupted call leave no partial seed.
+            if (temporary_directory := seed_directory.with_name(f"{name}.new")).exists():
+                shutil.rmtree(temporary_directory)
+            initialize_registry(LocalDisk(temporary_directory))
+            temporary_directory.rename(seed_directory)
             created_paths.append(seed_directory)
+    LocalDisk(directory).sync_directory(SEED_DIRECTORY)
     marker_path.parent.mkdir(exist_ok=True)
     marker_path.touch()
-    for path in (SEED_DIRECTORY, MARKER_DIRECTORY, ""):
+    for path in (MARKER_DIRECTORY, ""):
         LocalDisk(directory).sync_directory(path)
     return created_paths

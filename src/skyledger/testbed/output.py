@@ -77,9 +77,13 @@ class OutputPaths:
             if path.exists() and not (is_owned[path] and self.lock.exists()):
                 raise InputError(f"--output: {path} exists and is not from an earlier run; move it away")
 
-    def remove_earlier_results(self) -> None:
+    def remove_earlier_report(self) -> None:
         self._record_root_digest(_read_object(self.report).get("release"))
-        for path in (self.report, self.new_release, self.status_log):
+        remove_path(self.report)
+
+    def remove_earlier_results(self) -> None:
+        self.remove_earlier_report()
+        for path in (self.new_release, self.status_log):
             remove_path(path)
         for path in self.logs.glob("*"):
             if _LOG_NAME.fullmatch(path.name):
@@ -93,8 +97,8 @@ class OutputPaths:
 
 
 @contextlib.contextmanager
-def lock_output_directory(directory: Path) -> Iterator[OutputPaths]:
-    """Exclude concurrent runs and delete an earlier run's results, except for its release."""
+def lock_output_directory(directory: Path, *, removes_results: bool = True) -> Iterator[OutputPaths]:
+    """Exclude concurrent runs, and delete an earlier run's report and by default all but its release."""
     paths = OutputPaths(directory)
     with contextlib.ExitStack() as stack:
         try:
@@ -103,7 +107,10 @@ def lock_output_directory(directory: Path) -> Iterator[OutputPaths]:
             paths.directory.mkdir(parents=True, exist_ok=True)
             fcntl.flock(stack.enter_context(paths.lock.open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
             paths.check_ownership()
-            paths.remove_earlier_results()
+            if removes_results:
+                paths.remove_earlier_results()
+            else:
+                paths.remove_earlier_report()
         except BlockingIOError as error:
             raise InputError(f"--output: another run is using {directory}") from error
         except OSError as error:

@@ -18,11 +18,11 @@ from skyledger.protocol.operator import Status
 from skyledger.release.verify import verify_release
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import TaskStarter, open_background_tasks
-from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
+from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
 from skyledger.testbed.cluster import DEFAULT_OPTIONS, Testbed, TestbedOptions, open_testbed
 from skyledger.testbed.faults import FaultInjector
 from skyledger.testbed.monitor import StatusMonitor
-from skyledger.testbed.output import OutputPaths
+from skyledger.testbed.output import OutputPaths, lock_output_directory
 from skyledger.testbed.ports import LOOPBACK_HOST
 from skyledger.testbed.publication import Publisher
 from skyledger.testbed.report import UTILIZATION_PHASES, Report
@@ -49,10 +49,23 @@ async def run_scenario(
         async with open_testbed(scenario, output_directory, options) as testbed:
             run = ScenarioRun(testbed, show_progress, options.serve_dashboards)
             await run.execute_phases()
+    except SkyledgerError as error:
+        if run is None:
+            report_failed_start(output_directory, error)
+        raise
     finally:
         if run is not None:
             run.write_report()
     return run.report
+
+
+def report_failed_start(output_directory: Path, error: SkyledgerError) -> None:
+    """Replace only an earlier run's report. A directory that is foreign or in use stays unchanged."""
+    with (
+        contextlib.suppress(InputError),
+        lock_output_directory(output_directory, removes_results=False) as paths,
+    ):
+        Report(campaign="", slot_count=0, error=str(error)).write_json(paths.report)
 
 
 def verify_output(report: Report, output_directory: Path) -> None:

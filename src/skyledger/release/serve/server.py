@@ -56,7 +56,7 @@ def build_application(
     row_cache: RowCache | None = None,
     public_columns: Sequence[str] = (),
 ) -> web.Application:
-    """`releases` is by campaign name, and may grow. Web pages of `allowed_origins` may read the responses."""
+    """`releases` is by campaign name, and may change. Pages of `allowed_origins` may read the responses."""
     searcher = cone.ConeSearcher(tasks, cache_bytes, row_cache)
     handlers = _Handlers(releases, tasks, searcher, public_url, public_columns)
     application = web.Application(middlewares=[handlers.guard_request])
@@ -231,7 +231,8 @@ class _Handlers:
     async def _get_catalog(self, name: str) -> Catalog:
         if name not in self._releases:
             raise web.HTTPNotFound(text=f"campaign {name!r} has no published catalog")
-        return await self._catalogs.get_value(name, partial(load_catalog, self._releases[name]))
+        files = self._releases[name]
+        return await self._catalogs.get_value((name, files.root_digest), partial(load_catalog, files))
 
     def _get_base_url(self, request: web.Request) -> str:
         """A forged header misleads only its sender, because no reply that has a URL may be cached."""

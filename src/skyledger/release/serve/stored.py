@@ -12,12 +12,11 @@ import numpy as np
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
-from skyledger.client.polling import update_ledger
+from skyledger.client.polling import LedgerFollower
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest, OutputLocations
 from skyledger.ledger.campaign import Campaign
-from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.search import find_shard_cells
@@ -166,7 +165,7 @@ class StoredRelease:
 
     async def _get_index(self, shard: int) -> _ShardIndex:
         read_index = partial(self._read_index, self._records[shard])
-        return await self._caches.indexes.get_value((self.campaign, shard), read_index)
+        return await self._caches.indexes.get_value((self.root_digest, shard), read_index)
 
     async def _read_manifest(self, record: BlockRecord) -> Manifest:
         assert record.seal is not None
@@ -192,7 +191,7 @@ class ReleaseWatcher:
     def __init__(self, client: OperatorClient, tasks: asyncio.TaskGroup) -> None:
         self.releases: dict[str, StoredRelease] = {}
         self._client = client
-        self._ledger = Ledger()
+        self._follower = LedgerFollower(client)
         self._caches = StoreCaches(tasks)
 
     async def run(self) -> None:
@@ -206,7 +205,13 @@ class ReleaseWatcher:
 
     async def update_releases(self) -> None:
         await self._update_ledger()
-        for name, campaign in self._ledger.campaigns.items():
+        campaigns = self._follower.ledger.campaigns
+        for name, served in list(self.releases.items()):
+            release = campaigns[name].header.release if name in campaigns else None
+            if release is None or release.root_digest.hex() != served.root_digest:
+                logger.warning("a restore has removed release %s of %s", served.root_digest, name)
+                del self.releases[name]
+        for name, campaign in campaigns.items():
             release = campaign.header.release
             if (
                 release
@@ -224,8 +229,9 @@ class ReleaseWatcher:
         for site in sites:
             try:
                 if site not in silent_sites:
-                    return await update_ledger(self._ledger, self._client, site)
+                    return await self._follower.update_ledger(site)
             except RpcError as error:
                 failures[site] = str(error)
+        self._follower.report_outage()
         reasons = "; ".join(f"{site}: {reason}" for site, reason in failures.items())
         raise SkyledgerError(f"cannot read the ledger at any site ({reasons})")
