@@ -66,6 +66,34 @@ def test_failing_pilots_are_submitted_singly_with_backoff_until_one_is_stable(qu
     assert len(pool.reconcile_queue(290).pending) == 2
 
 
+@pytest.mark.parametrize(("reason", "max_delay_s"), [("JobHeldAdmin", 30), ("Priority", 1000)])
+def test_pending_pilots_do_not_stop_submissions_after_a_failure(queue, reason, max_delay_s):
+    pool = PilotPool(queue, 4, drain_s=600)
+    pool.reconcile_queue(0)
+    for job_id in (1, 2, 3):
+        queue.set_state(job_id, "FAILED", 1)
+    for now in range(1, 30):
+        pool.reconcile_queue(now)
+    assert len(queue.pilots) == 5
+    queue.pilots[4] = replace(queue.pilots[4], reason=reason)
+    pool.reconcile_queue(max_delay_s)
+    assert len(queue.pilots) == 6
+
+
+@pytest.mark.parametrize(("state", "elapsed_s"), [("PENDING", 0), ("RUNNING", 20)])
+@pytest.mark.parametrize("is_seen_completing", [False, True])
+def test_requeued_pilot_is_stopped_again(queue, state, elapsed_s, is_seen_completing):
+    queue.set_state(queue.submit_pilot(), "RUNNING", 10)
+    pool = PilotPool(queue, 0, drain_s=600)
+    pool.reconcile_queue(0)
+    if is_seen_completing:
+        queue.set_state(0, "COMPLETING", 40)
+        assert pool.reconcile_queue(30).draining == [0]
+    queue.set_state(0, state, elapsed_s)
+    assert pool.reconcile_queue(60).draining == [0]
+    assert queue.stopped_ids == [0, 0]
+
+
 def test_pilots_that_squeue_omits_are_not_submitted_again(queue):
     queue.list_pilots = list
     pool = PilotPool(queue, 2, drain_s=600)

@@ -1,5 +1,7 @@
 """Keeps a number of pilots in the queue. The queue holds the state, so a restart adopts the pilots."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from skyledger.deploy.slurm import MAX_SIGNAL_ADVANCE_S, Pilot, SlurmQueue
@@ -9,6 +11,7 @@ INITIAL_SUBMIT_DELAY_S = 10.0
 MAX_SUBMIT_DELAY_S = 900.0
 STABLE_UPTIME_S = 60.0  # A pilot that fails sooner indicates a problem that its replacement would have too.
 MAX_SUBMISSIONS_PER_ROUND = 100
+START_TOLERANCE_S = 5.0  # A slower squeue only causes a repeated signal.
 UNLISTED_TIMEOUT_S = 3600.0  # A submitted pilot that squeue has never listed counts as pending for this long.
 UNLISTED_REASON = "not listed by squeue"
 FAILED_STATES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY")
@@ -26,13 +29,25 @@ class PoolStatus(msgspec.Struct):
     pending_reasons: dict[str, list[int]]  # The pending pilots for which Slurm gives a reason, by reason.
 
 
+class _Run(NamedTuple):
+    """Slurm keeps the job id when it requeues a pilot."""
+
+    state: str
+    started_at: float
+
+    def is_same(self, other: "_Run") -> bool:
+        is_restarted = self.state == "RUNNING" and abs(self.started_at - other.started_at) > START_TOLERANCE_S
+        return self.state == other.state and not is_restarted
+
+
 class PilotPool:
     def __init__(self, queue: SlurmQueue, pilot_count: int, drain_s: float) -> None:
         self._queue = queue
         self._pilot_count = pilot_count
         self._drain_s = drain_s
         self._starting_ids: set[int] = set()  # Pilots that have not yet run for STABLE_UPTIME_S.
-        self._stopped_ids: set[int] = set()
+        self._stopped_runs: dict[int, _Run] = {}  # By job id.
+        self._trial_deadlines: dict[int, float] = {}  # Of the latest pilot that a backoff allowed.
         self._unlisted_deadlines: dict[int, float] = {}  # By job id.
         self._backoff = Backoff(INITIAL_SUBMIT_DELAY_S, MAX_SUBMIT_DELAY_S)
         self._next_submit_time: float | None = None  # None unless pilots are failing.
@@ -43,32 +58,40 @@ class PilotPool:
         failed_ids = self._update_backoff(pilots, now)
         pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
         self._starting_ids = {pilot.job_id for pilot in pilots if pilot.elapsed_s < STABLE_UPTIME_S}
-        # A completing pilot is not live, although its outcome is not known yet.
+        # A completing pilot is not live, but it counts as draining because Slurm may requeue it.
         live_pilots = [pilot for pilot in pilots if pilot.state != "COMPLETING"]
-        self._stopped_ids &= {pilot.job_id for pilot in live_pilots}
         active_pilots = [pilot for pilot in live_pilots if not self._is_draining(pilot)]
         del active_pilots[self._pilot_count :]
         active_ids = {pilot.job_id for pilot in active_pilots}
-        for pilot in live_pilots:
-            if pilot.job_id not in active_ids and pilot.job_id not in self._stopped_ids:
-                self._queue.stop_pilot(pilot)
-                self._stopped_ids.add(pilot.job_id)
+        self._stop_pilots([pilot for pilot in live_pilots if pilot.job_id not in active_ids], now)
         reasons = {pilot.job_id: pilot.reason for pilot in active_pilots if pilot.state != "RUNNING"}
         reasons |= dict.fromkeys(unlisted_ids, UNLISTED_REASON)
         pending_ids = list(reasons)
         missing_count = self._pilot_count - len(active_pilots) - len(unlisted_ids)
-        for _ in range(min(missing_count, self._get_submission_limit(now))):
+        for _ in range(min(missing_count, self._get_submission_limit(pilots, now))):
             pending_ids.append(job_id := self._queue.submit_pilot())
             self._unlisted_deadlines[job_id] = now + UNLISTED_TIMEOUT_S
             self._starting_ids.add(job_id)
+            if self._next_submit_time is not None:
+                self._trial_deadlines = {job_id: now + MAX_SUBMIT_DELAY_S}
         return PoolStatus(
             running=[pilot.job_id for pilot in active_pilots if pilot.state == "RUNNING"],
             pending=pending_ids,
-            draining=sorted(self._stopped_ids),
+            draining=sorted(pilot.job_id for pilot in pilots if pilot.job_id not in active_ids),
             failed=failed_ids,
             is_backing_off=self._next_submit_time is not None,
             pending_reasons=_group_by_reason(reasons),
         )
+
+    def _stop_pilots(self, pilots: list[Pilot], now: float) -> None:
+        """Stop each run of a pilot once."""
+        runs = {pilot.job_id: _Run(pilot.state, now - pilot.elapsed_s) for pilot in pilots}
+        for pilot in pilots:
+            stopped_run = self._stopped_runs.get(pilot.job_id)
+            if not (stopped_run and stopped_run.is_same(runs[pilot.job_id])):
+                self._queue.stop_pilot(pilot)
+                self._stopped_runs[pilot.job_id] = runs[pilot.job_id]
+        self._stopped_runs = runs
 
     def _update_unlisted(self, pilots: list[Pilot], now: float) -> list[int]:
         """Return the ids of submitted pilots that squeue omits. Replacing them would fill the queue."""
@@ -95,15 +118,22 @@ class PilotPool:
             self._next_submit_time = None
         return failed_ids
 
-    def _get_submission_limit(self, now: float) -> int:
-        """After a failure, submit one pilot at a time until one is stable."""
+    def _get_submission_limit(self, pilots: list[Pilot], now: float) -> int:
+        """After a failure, submit one pilot at a time until one is stable. A pending one may never start."""
         if self._next_submit_time is None:
             return MAX_SUBMISSIONS_PER_ROUND
-        return int(now >= self._next_submit_time and not self._starting_ids)
+        awaits_outcome = any(
+            pilot.elapsed_s < STABLE_UPTIME_S
+            if pilot.state != "PENDING"
+            else now < self._trial_deadlines.get(pilot.job_id, 0) and "held" not in pilot.reason.lower()
+            for pilot in pilots
+        )
+        is_trial_unlisted = not self._trial_deadlines.keys().isdisjoint(self._unlisted_deadlines)
+        return int(now >= self._next_submit_time and not (awaits_outcome or is_trial_unlisted))
 
     def _is_draining(self, pilot: Pilot) -> bool:
         is_near_limit = pilot.state == "RUNNING" and pilot.remaining_s <= self._drain_s + MAX_SIGNAL_ADVANCE_S
-        return is_near_limit or pilot.job_id in self._stopped_ids
+        return is_near_limit or pilot.job_id in self._stopped_runs
 
 
 def _group_by_reason(reasons: dict[int, str]) -> dict[str, list[int]]:
