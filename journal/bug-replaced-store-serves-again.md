@@ -13,4 +13,5 @@ possibly past the replacement's audit, so the leader now lets that admission exp
 A store that an earlier build replaced waits once too.
 
 **Second round.** An independent tester (a model) of the fix found that a committed incarnation outlives the removal of its store, so a later store of that name is refused.
-This is open (`tests/known_bugs/known/readded_store_is_refused.py`).
+A leader now resets the incarnations of stores that it does not list, once a store reports a list of the same length (`test_only_the_incarnation_of_a_removed_store_is_reset`).
+Waiting for the repair after the removal was rejected, since the store may be added again before it ends. The cost is that the removed store's earlier machines are no longer refused under that name.

@@ -102,3 +102,17 @@ async def test_two_incarnations_of_a_store_are_never_admitted_together(cluster: 
     await wait_for_admitted_heartbeat(cluster, host)
     assert get_time() >= sent_at + update.admission_s
     assert any(f"the replacement of {host.name}" in text for text in problems)
+
+
+@simulate_cluster(store_count=2, worker_count=0)
+async def test_only_the_incarnation_of_a_removed_store_is_reset(cluster: SimulatedCluster) -> None:
+    await asyncio.sleep(3)
+    cluster.config.incarnations["lyra-store-1"] = 1
+    cluster.hosts["lyra-store-1"].kill()
+    cluster.hosts["lyra-store-1"].start()
+    registries = [host.node.registry for host in cluster.list_hosts(LYRA, Role.REGISTRY)]
+    for registry in registries:
+        registry.store_incarnations.update({"lyra-store-1": 1, "lyra-store-2": 1})
+    await asyncio.sleep(3)
+    for registry in registries:
+        assert registry.store_incarnations == {"lyra-store-1": 1, "lyra-store-2": 0}

@@ -11,7 +11,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import StoreHeartbeat
-from skyledger.registry.entries import StoresAdmitted
+from skyledger.registry.entries import StoreReplaced, StoresAdmitted
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
 
@@ -40,11 +40,19 @@ class StoreList:
         if heartbeat.store_count == store_count:
             self._matching_stores.add(store)
             self._other_counts.pop(store, None)
+            await self._reset_removed_incarnations()
         else:
             self._matching_stores.discard(store)
             self._other_counts[store] = heartbeat.store_count
         if self._context.machine.store_count < store_count:
             await self._context.commit_entry(StoresAdmitted(store_count))
+
+    async def _reset_removed_incarnations(self) -> None:
+        """The cluster file has no incarnation for a removed store, so the next one of that name has 0."""
+        incarnations = self._context.machine.store_incarnations
+        for store in sorted(incarnations.keys() - self._stores):
+            if incarnations.get(store):
+                await self._context.commit_entry(StoreReplaced(store, 0))
 
     def can_prove_loss(self) -> bool:
         """Return whether a search by any store covers every store that may have a file."""
