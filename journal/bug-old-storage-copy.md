@@ -9,19 +9,22 @@ The last point also ends 2.17, in which an outvoted store on a fresh copy tied w
 A generation is committed only if no other host that has the previous one lacks it, or one store on a fresh copy would exclude the majority.
 A shifted schedule showed that the first version still uploaded repairs to an old copy for up to 5 s. A witness that had written a new probe there could also vouch for them. Both now check the generation.
 
-Storage that is restored from a backup is an old copy too, and only the operator knows that it is the right one. An empty marker states that, as it already did after a total loss.
+Storage that is restored from a backup is an old copy too, and only the operator knows that it is the right one. The operator states that in the marker.
 
-**Still open: the first start on a bare mount point, with all stores on one host.** A store now creates no marker below a mount point that `/etc/fstab` lists and that is not mounted.
-The script's `--bare-mount-point` has no such entry, and still fails. Its directory differs from that of its control only in the operator's intention: both are empty directories of the root filesystem.
-Refusing both would stop every new site that keeps its storage in a local directory of one host. The files are durable in that directory. Once the mount hides them, the stores leave service for the missing marker and revoke nothing.
+**The first start on a bare mount point, with all stores on one host.** A store creates no marker below a mount point that `/etc/fstab` lists and that is not mounted.
+Without such an entry, a bare mount point differs from an intended local directory only in the operator's intention. So such stores refuse a directory that is on no network filesystem, unless it has the file `skyledger-local`.
+A key in the cluster file was rejected, because it would also hold while a local volume is unmounted.
+
+**Still open:** a cluster that runs entirely on one host is exempt (`tests/known_bugs/known/l4_first_start_on_bare_mount_point.py`). Refusing there would stop every trial cluster that the third release accepts.
+The files are durable in that directory. Once the mount hides them, the stores leave service for the missing marker and revoke nothing.
 
 **Tests.** `tests/simulation/test_storage_generations.py` and `test_marker_is_created_only_once_the_filesystem_is_mounted`.
-`test_storage_that_is_restored_from_a_backup_is_used_and_repaired` required the trust that was the bug. It now checks that the site waits and says why, empties the marker, and expects the same repair.
+`test_storage_that_is_restored_from_a_backup_is_used_and_repaired` required the trust that was the bug. It now checks that the site waits and says why, adopts the copy, and expects the same repair.
 
-**Cost.** One field in cluster version 4. Every 4 s, also when idle: one log entry, one 4 KiB write and about seven reads, plus one read per store every 5 s and one for each batch that a store uploads. A restore of the storage alone needs one step by the operator.
+**Cost.** One field in cluster version 4. Every 4 s, also when idle: one log entry, two 4 KiB writes and about seven reads, plus one read per store every 5 s and one for each batch that a store uploads. A restore of the storage alone needs one step by the operator.
 A store confirms no write before its first heartbeat is answered. Without a witness it needs one more read for each write, and a leader's reply from the last 20 s. A copy that is newer than the latest generation is not detected by this check.
 
-**Second round.** An independent tester (a model) of the fix found two bugs, which are open because time ran out. Their scripts are in `tests/known_bugs/known`.
+**Second round.** An independent tester (a model) of the fix found two bugs. `tests/store/test_storage_path.py` covers both.
 
-- `old_copy_with_empty_marker_is_adopted.py`: an empty marker names no generation, so any copy that has one stays valid. It should hold a token that `status` prints.
-- `damaged_generation_file_stops_site.py`: the next generation needs the committed one, which is a single file. It should have two. The old bug lost data, so the fix stays.
+- The first version adopted any copy with an empty marker, and a backup could have one. The marker must now name the recorded generation, so the statement expires by itself. The third release's procedure after a total loss needs that second step.
+- The next generation needs the committed one, so one damaged file stopped the site. Each generation now has two files, and either suffices.

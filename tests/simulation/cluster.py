@@ -6,6 +6,7 @@ import hashlib
 import logging
 import random
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from random import Random
 from typing import TypeVar
@@ -23,6 +24,7 @@ from skyledger.protocol.records import MoveReason, Release
 from skyledger.protocol.work import Lease
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.release.publish import publish_release
+from skyledger.store.site_storage import GENERATION_FILE_COUNT
 from skyledger.system.clock import get_time
 from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.disk import SimulatedDisk
@@ -169,9 +171,23 @@ class SimulatedCluster:
         if filesystem := self.filesystems.get(site):  # An operator confirms the loss with a new marker.
             SharedBlobStore(empty_disk := SimulatedDisk()).put_blob(f"{CLUSTER_ID}/{site}/marker", [], 0)
             filesystem.disk.restore(empty_disk)
+            SimulatedProcess(f"{site}-adopter").create_task(self._adopt_storage(site))
         for host in self.list_hosts(site, Role.STORE):
             host.wipe_disk()
             host.start()
+
+    async def _adopt_storage(self, site: str) -> None:
+        """Name the recorded generation in the marker, until a store has written a new one."""
+        disk, prefix = self.filesystems[site].disk, f"{CLUSTER_ID}/{site}"
+        while f"{prefix}/marker" in (paths := disk.list_files()):
+            if leader := self.find_leader(site):
+                generation = leader.node.registry.storage_generation
+                if f"{prefix}/probes/generation-{generation % GENERATION_FILE_COUNT}" in paths:
+                    return
+                text = b"adopt %d\n" % generation
+                with suppress(OSError):
+                    SharedBlobStore(disk).put_blob(f"{prefix}/marker", [text], len(text))
+            await asyncio.sleep(1)
 
     async def wait_until(self, predicate: Callable[[], object], description: str) -> None:
         deadline = get_time() + self.settings.liveness_timeout_s

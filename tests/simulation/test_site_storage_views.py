@@ -1,6 +1,7 @@
 """R16.4: one host's view of site storage proves nothing."""
 
 import asyncio
+import re
 from unittest import mock
 
 import pytest
@@ -199,12 +200,19 @@ async def test_storage_that_is_restored_from_a_backup_is_used_and_repaired(clust
     packs = [file for file in disk.list_intact_files() if file.kind == FileKind.PUBLISHED]
     disk.restore(backup)
     assert packs and not any(map(disk.has_intact_copy, packs))
-    await wait_for_status_text(cluster, f"make {MARKER_PATH} an empty file")
+    await wait_for_status_text(cluster, f"' to {MARKER_PATH}")
     await asyncio.sleep(10)
     assert not any(map(disk.has_intact_copy, packs))
+    adoption = re.search(r"adopt \d+", str(await cluster.operators[LYRA].get_status()))[0]
     disk.open_file(MARKER_PATH).truncate(0)
+    disk.open_file(MARKER_PATH).write(0, f"{adoption}\r\n".encode())
+    adopted_copy = disk.copy()
     await cluster.wait_until(lambda: all(map(disk.has_intact_copy, packs)), "the packs are restored")
-    await cluster.wait_until(lambda: disk.read_file(MARKER_PATH), "a store has rewritten the marker")
+    await asyncio.sleep(10)
+    disk.restore(adopted_copy)  # The adoption in its marker has expired.
+    await wait_for_status_text(cluster, "lacks the latest generation")
+    await asyncio.sleep(10)
+    assert not any(map(disk.has_intact_copy, packs))
 
 
 @pytest.mark.parametrize("store_count", [2, 3])

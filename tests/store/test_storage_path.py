@@ -2,7 +2,7 @@
 
 import pytest
 
-from skyledger.protocol.site_storage import Probe, StorageAddress
+from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress
 from skyledger.store.site_storage import SiteStorage
 from skyledger.system import mounts
 from tests.store.harness import make_file
@@ -32,3 +32,46 @@ def test_object_of_another_size_confirms_no_write(tmp_path):
     storage.create_marker("lyra-store-0", ["lyra-store-0"])
     storage.put_container(file, [b"maintenance"], 11)
     assert not storage.has_files([file])
+
+
+@pytest.mark.parametrize("remedy", ["mount", "flag"])
+def test_stores_of_one_host_create_no_marker_in_an_undeclared_local_directory(tmp_path, monkeypatch, remedy):
+    monkeypatch.setattr(mounts, "MOUNTS_PATH", tmp_path / "mounts")
+    mounts.MOUNTS_PATH.write_text(table := f"server:/ / nfs4 rw 0 0\n/dev/sda1 {tmp_path} ext4 rw 0 0\n")
+    (directory := tmp_path / "lustre").mkdir()
+    storage = SiteStorage(StorageAddress(directory.as_uri(), "cluster/lyra"), 0.0)
+    with pytest.raises(OSError, match="may be an unmounted mount point"):
+        storage.create_marker("lyra-store-0", ["lyra-store-0"], shares_host=True)
+    assert not any(directory.iterdir())
+    if remedy == "mount":
+        mounts.MOUNTS_PATH.write_text(f"{table}mds@tcp:/fs {directory} lustre rw 0 0\n")
+    else:
+        (directory / "skyledger-local").touch()
+    storage.create_marker("lyra-store-0", ["lyra-store-0"], shares_host=True)
+    storage.check_marker()
+
+
+@pytest.mark.parametrize(
+    ("text", "is_adopted"),
+    [("", False), ("\n", False), ("adopt 6", False), ("adopt 77", False), ("\ufeffadopt 7\r\n", True)],
+)
+def test_marker_adopts_a_copy_only_for_the_generation_that_it_names(tmp_path, text, is_adopted):
+    storage = SiteStorage(StorageAddress(tmp_path.as_uri(), "cluster/lyra"), 0.0)
+    storage.create_marker("lyra-store-0", ["lyra-store-0"])
+    (tmp_path / "cluster/lyra/marker").write_bytes(text.encode())
+    assert (storage.find_generation_failure(7) is None) == is_adopted
+
+
+@pytest.mark.parametrize("index", [0, -1])
+@pytest.mark.parametrize("fault", ["missing", "corrupt", "unreadable"])
+def test_generation_survives_one_damaged_file(tmp_path, fault, index):
+    storage = SiteStorage(StorageAddress(tmp_path.as_uri(), "cluster/lyra"), 0.0)
+    storage.create_marker("lyra-store-0", ["lyra-store-0"])
+    storage.write_generation(GenerationChange(0, 7))
+    (path := sorted(tmp_path.glob("cluster/lyra/probes/generation-*"))[index]).unlink()
+    if fault == "corrupt":
+        path.write_bytes(b"\x01" * 4096)
+    elif fault == "unreadable":
+        path.symlink_to(path)
+    assert storage.find_generation_failure(7) is None
+    assert storage.find_generation_failure(8)

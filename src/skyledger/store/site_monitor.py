@@ -16,7 +16,9 @@ MAX_WITNESSES = 4  # With the store itself, these outvote two hosts with an old 
 class StorageMonitor(CallMonitor):
     """Storage that only refuses writes has not failed: stores must still serve and delete its files."""
 
-    def __init__(self, store: str, storage: SiteStorage, list_witnesses: Callable[[], list[str]]) -> None:
+    def __init__(
+        self, store: str, storage: SiteStorage, list_witnesses: Callable[[], list[str]], *, shares_host: bool
+    ) -> None:
         """The witnesses are the stores whose writes, if visible here, show that the storage is shared."""
         super().__init__(storage.address.url)
         self.store = store
@@ -28,6 +30,7 @@ class StorageMonitor(CallMonitor):
         self.mount_failure: str | None = None  # Set while the witnesses use another copy of the storage.
         self.is_rejected = False  # See `MountReport`.
         self.generation_failure: str | None = None  # Set while the storage lacks the recorded generation.
+        self._shares_host = shares_host  # See `SiteStorage.create_marker`.
         self._failed_check_count = 0
 
     @property
@@ -57,5 +60,5 @@ class StorageMonitor(CallMonitor):
         if self.may_create_marker:
             with suppress(FileNotFoundError):
                 return self.storage.check_marker()
-            self.storage.create_marker(self.store, self.list_witnesses())
+            self.storage.create_marker(self.store, self.list_witnesses(), shares_host=self._shares_host)
         return self.run_call("read", self.storage.check_marker)

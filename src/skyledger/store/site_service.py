@@ -28,6 +28,8 @@ class SiteStorageService:
         network: Network,
         disk: Disk,
         random: Random,
+        *,
+        shares_host: bool,
     ) -> None:
         def list_witnesses() -> list[str]:
             """A store's host can change while this one runs."""
@@ -35,7 +37,7 @@ class SiteStorageService:
             others = [store for store in ranking if get_mount(store) != get_mount(name)]
             return placement.select_stores(others, len(others))
 
-        self.monitor = StorageMonitor(name, storage, list_witnesses)
+        self.monitor = StorageMonitor(name, storage, list_witnesses, shares_host=shares_host)
         self._verifier = MountVerifier(self.monitor, placement, network, random)
         self.generations = self._verifier.generations
         self.inventory = SiteInventory(placement, self.monitor, self._verifier, disk, random)
@@ -68,4 +70,7 @@ async def open_site_storage(
         return None
     address = StorageAddress(url, f"{network.validator.hello.cluster_id}/{site}")
     storage = await asyncio.to_thread(SiteStorage, address, MAX_RETRY_DELAY_S)
-    return SiteStorageService(name, Placement(cluster, site), storage, network, disk, random)
+    # A cluster on one host, such as a testbed, has only that host's directories.
+    shares_host = cluster.store_host_counts[site] == 1 and len(cluster.list_hosts()) > 1
+    placement = Placement(cluster, site)
+    return SiteStorageService(name, placement, storage, network, disk, random, shares_host=shares_host)

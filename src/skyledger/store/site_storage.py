@@ -21,12 +21,14 @@ from skyledger.store.container import Container, CorruptFileError
 from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_name
 from skyledger.store.stored_files import StoredFiles
 from skyledger.system.disk import Buffer
-from skyledger.system.mounts import find_missing_mount
+from skyledger.system.mounts import find_missing_mount, is_on_network_filesystem
 
 ResultT = TypeVar("ResultT")
 
 MARKER_NAME = "marker"
 MARKER_TEXT = b"skyledger uses this directory only while this file exists.\n"
+MAX_MARKER_BYTES = 256
+LOCAL_FLAG_NAME = "skyledger-local"  # States that the directory is meant to be on a local filesystem.
 GENERATION_FILE_COUNT = 256  # Used in rotation, so that a delayed write does not replace the latest.
 PROBE_DIRECTORY = "probes"
 PROBE_BYTES = 4096  # A smaller file may fit its inode, and so be written on a full filesystem.
@@ -44,8 +46,23 @@ def report_throttling(url: str) -> Iterator[None]:
         raise RpcError(ErrorCode.OVERLOADED, message, retry_after_s=THROTTLED_RETRY_S) from error
 
 
-def _build_generation_probe(generation: int) -> Probe:
-    return Probe(f"generation-{generation % GENERATION_FILE_COUNT}", 0, generation)
+def _build_generation_probes(generation: int) -> list[Probe]:
+    """Either file suffices, because the next generation is written only where the recorded one is read."""
+    name = f"generation-{generation % GENERATION_FILE_COUNT}"
+    return [Probe(name, 0, generation), Probe(f"{name}.copy", 0, generation)]
+
+
+def _check_mounted(directory: Path, *, shares_host: bool) -> None:
+    if mount_point := find_missing_mount(directory):
+        raise OSError(errno.ENODEV, f"{mount_point} is not mounted, although /etc/fstab lists it")
+    if not shares_host or not directory.is_dir() or is_on_network_filesystem(directory):
+        return
+    if not (flag_path := directory / LOCAL_FLAG_NAME).exists():
+        raise OSError(
+            errno.ENODEV,
+            f"all stores share one host, on which {directory} is a local directory, so it may be an "
+            f"unmounted mount point; mount the filesystem, or create {flag_path} if the directory is correct",
+        )
 
 
 class SiteStorage(StoredFiles):
@@ -81,11 +98,14 @@ class SiteStorage(StoredFiles):
         except FileNotFoundError:
             raise FileNotFoundError(errno.ENOENT, f"{self._marker_key} is missing") from None
 
-    def create_marker(self, store: str, witnesses: Iterable[str]) -> None:
-        """Refuse until a probe of one of `witnesses` is visible: the path may be local to this host."""
+    def create_marker(self, store: str, witnesses: Iterable[str], *, shares_host: bool = False) -> None:
+        """Refuse until a probe of one of `witnesses` is visible: the path may be local to this host.
+
+        With `shares_host`, the witnesses run on this host, and would see an unmounted mount point too.
+        """
         location = parse_storage_url(self.address.url)
-        if not location.bucket and (mount_point := find_missing_mount(Path("/", location.path))):
-            raise OSError(errno.ENODEV, f"{mount_point} is not mounted, although /etc/fstab lists it")
+        if not location.bucket:
+            _check_mounted(Path("/", location.path), shares_host=shares_host)
         self.write_probe(Probe(store, 0, 0))
         if set(self._blobs.list_names(self._probe_directory)).isdisjoint(witnesses):
             raise OSError(errno.ENODEV, "no other store has written to it yet, so it may not be shared")
@@ -110,29 +130,41 @@ class SiteStorage(StoredFiles):
         return bool(nonce == probe.nonce and sequence >= probe.sequence)
 
     def find_generation_failure(self, generation: int) -> str | None:
-        """R16.5: return why this may be another copy. An empty marker states that it is the right one."""
-        probe = _build_generation_probe(generation)
-        if not generation or self.has_probe(probe) or self._has_empty_marker():
+        """R16.5: return why this may be another copy, unless an operator has adopted it in the marker.
+
+        The adoption names the generation, so that a copy of that marker is invalid after the next one.
+        """
+        if not generation or self._has_generation(generation):
             return None
+        adoption = f"adopt {generation}"
+        with closing(self._blobs.open_blob(self._marker_key)) as blob:
+            if blob.read(0, MAX_MARKER_BYTES).decode("utf-8-sig", "replace").split() == adoption.split():
+                return None
         return (
             f"{self.address.url} lacks the latest generation, which the registry has recorded, so it may be "
-            f"an old copy; only if it was restored from a backup, make {self._marker_key} an empty file"
+            f"an old copy; only if it is to replace the site's storage, write '{adoption}' to "
+            f"{self._marker_key}"
         )
 
-    def _has_empty_marker(self) -> bool:
-        with closing(self._blobs.open_blob(self._marker_key)) as blob:
-            return not blob.read(0, len(MARKER_TEXT)).strip()
+    def _has_generation(self, generation: int) -> bool:
+        first, second = _build_generation_probes(generation)
+        try:
+            if self.has_probe(first):
+                return True
+        except OSError:
+            if not self.has_probe(second):
+                raise
+            return True
+        return self.has_probe(second)
 
     def write_generation(self, change: GenerationChange) -> None:
-        if self._has_empty_marker() and self.has_probe(_build_generation_probe(change.previous)):
-            # The registry has recorded this copy, and later copies must not inherit the operator's statement.
-            self._blobs.put_blob(self._marker_key, [MARKER_TEXT], len(MARKER_TEXT))
-        probe = _build_generation_probe(change.following)
-        if probe.store == _build_generation_probe(change.previous).store and change.previous:
-            raise OSError(errno.EEXIST, f"{probe.store} holds the recorded generation")
-        self.write_probe(probe)
-        with suppress(OSError):  # The stores' own probes report a missing permission.
-            self.delete_old_probes(probe.store)
+        probes = _build_generation_probes(change.following)
+        if probes[0].store == _build_generation_probes(change.previous)[0].store and change.previous:
+            raise OSError(errno.EEXIST, f"{probes[0].store} holds the recorded generation")
+        for probe in probes:
+            self.write_probe(probe)
+            with suppress(OSError):  # The stores' own probes report a missing permission.
+                self.delete_old_probes(probe.store)
 
     def has_files(self, files: Iterable[FileRef]) -> bool:
         try:

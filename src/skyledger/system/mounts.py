@@ -1,4 +1,4 @@
-"""Finds filesystems that this machine is configured to mount, and has not mounted."""
+"""Reads which filesystems this machine has mounted, and which it is configured to mount."""
 
 import os
 import re
@@ -7,24 +7,36 @@ from pathlib import Path
 
 FSTAB_PATH = Path("/etc/fstab")
 MOUNTS_PATH = Path("/proc/self/mounts")
+_NETWORK_FILESYSTEM_TYPE = re.compile(
+    r"nfs4?|lustre|gpfs|beegfs|ceph|panfs|wekafs|pvfs2|cifs|smb3|gfs2|ocfs2|fuse\.(ceph-fuse|glusterfs)"
+)
 
 
 def find_missing_mount(path: Path) -> Path | None:
     """Return a mount point at or above `path` that is in fstab and has nothing mounted."""
-    expected, mounted = _read_mount_points(FSTAB_PATH), _read_mount_points(MOUNTS_PATH) | {Path("/")}
+    expected, mounted = _read_mount_table(FSTAB_PATH), {*_read_mount_table(MOUNTS_PATH), Path("/")}
     resolved_path = path.resolve()
     directories = takewhile(lambda item: item not in mounted, (resolved_path, *resolved_path.parents))
     return next((item for item in directories if item in expected), None)
 
 
-def _read_mount_points(table_path: Path) -> set[Path]:
-    """fstab(5): the second field is the mount point, with octal escapes for spaces."""
+def is_on_network_filesystem(path: Path) -> bool:
+    types, resolved_path = _read_mount_table(MOUNTS_PATH), path.resolve()
+    filesystem_type = next(
+        (types[item] for item in (resolved_path, *resolved_path.parents) if item in types), ""
+    )
+    return _NETWORK_FILESYSTEM_TYPE.fullmatch(filesystem_type) is not None
+
+
+def _read_mount_table(table_path: Path) -> dict[Path, str]:
+    """Return the filesystem type by mount point, which fstab(5) spells with octal escapes for spaces."""
     try:
         table = table_path.read_bytes()
     except FileNotFoundError:  # A container may have no fstab.
-        return set()
-    fields = re.findall(rb"^[ \t]*[^#\s]\S*[ \t]+(/\S*)", table, re.MULTILINE)
-    return {
-        Path(os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field)))
-        for field in fields
-    }
+        return {}
+    entries = re.findall(rb"^[ \t]*[^#\s]\S*[ \t]+(/\S*)[ \t]*(\S*)", table, re.MULTILINE)
+    return {Path(_decode_field(path)): _decode_field(filesystem_type) for path, filesystem_type in entries}
+
+
+def _decode_field(field: bytes) -> str:
+    return os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda match: bytes([int(match[1], 8)]), field))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python
 """CO1, BR12, ST16 (known bug L4): a job is done only once its outputs are on the site's real storage.
 
-All of Lyra's stores share one host and first start before the storage is mounted.
+All nodes of the cluster share one host, and Lyra's stores first start before the storage is mounted.
 The control keeps the correct mount.
 """
 
@@ -14,7 +14,8 @@ def check_storage():
         cluster.add_storage_views("lyra")
         host_nodes = ["lyra-store-0", "lyra-worker-0"]
         host_nodes.append("lyra-store-1")
-        cluster.addresses["lyra-store-1"] = cluster.addresses["lyra-store-0"].replace(":7500", ":7501")
+        for index, name in enumerate(cluster.addresses):
+            cluster.addresses[name] = f"{cluster.subnet}.1:{7400 + index}"
         for name in host_nodes:
             if not IS_CONTROL:  # The storage's URL names the mount point, which is an empty local directory.
                 (cluster.directory / "views" / name / "storage").unlink()
