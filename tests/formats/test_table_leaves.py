@@ -46,6 +46,7 @@ def test_independent_table_is_trimmed_by_its_positions():
         ({"catalog_row": [-1]}, "row 0 has catalog_row = -1"),
         ({"catalog_row": [0, None]}, "1 nulls"),
         ({"catalog_row": [0.0]}, "type double"),
+        ({"catalog_row": [0] * 3, "dec": [None, np.nan, 200]}, "row 2 has dec = 200"),
         ({"flux": [1.0]}, "either 'ra' and 'dec' or 'catalog_row'"),
         ({"catalog_row": [0], "object_id": [0]}, "expected no 'object_id'"),
         ({"catalog_row": [0], "patch": [0]}, "'patch' is reserved"),

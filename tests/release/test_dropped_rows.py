@@ -1,6 +1,7 @@
 """Dropped rows refuse a release only if the patches that share their images do not keep them."""
 
 import asyncio
+import dataclasses
 
 import numpy as np
 import pyarrow as pa
@@ -8,14 +9,20 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.config.campaign import Policy
-from skyledger.plan.healpix import compute_centers
+from skyledger.formats.columns import build_binary_array
+from skyledger.pipeline import PatchBatch
+from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.search import compute_separations
 from skyledger.release import dropped_rows
 from skyledger.release.collection.partitions import find_neighbors
 from skyledger.release.publish import publish_release
 from skyledger.system.errors import ReleaseRefusedError
+from skyledger.worker.results import ResultConverter
 from tests.release import campaigns
 from tests.release.campaigns import PATCH_ORDER
+
+RADIUS_DEG = 3 * compute_cell_radius_deg(PATCH_ORDER)
+EQUATOR_INDEX = 6  # A patch near ra = 355, dec = 0.
 
 
 @pytest.fixture
@@ -70,11 +77,87 @@ def test_lost_rows_equal_brute_force(radius_deg, excluded_fraction):
     generator, order = np.random.default_rng(0), 5
     counts = np.zeros(1000, dropped_rows.COUNTS_DTYPE)
     counts["patch"] = generator.choice(12 * 4**order, len(counts), replace=False)
-    counts["catalog_row_count"] = kept = generator.integers(0, 3, len(counts))
-    counts["dropped_row_count"] = generator.integers(0, 10, len(counts))
+    counts["row_count"] = kept = generator.integers(0, 3, len(counts))
+    counts["dropped_count"] = generator.integers(0, 10, len(counts))
     ra, dec = compute_centers(counts["patch"], order)
     counts["is_excluded"] = is_excluded = (generator.random(len(counts)) < excluded_fraction) & (kept == 0)
     is_near = compute_separations(ra[:, None], dec[:, None], ra, dec) <= radius_deg
     is_counted = (kept == 0) & ~is_near[:, is_excluded].any(axis=1)
-    expected = (counts["dropped_row_count"] - is_near @ kept).clip(0)[is_counted].sum()
+    expected = (counts["dropped_count"] - is_near @ kept).clip(0)[is_counted].sum()
     assert dropped_rows.count_lost_rows(counts, order, radius_deg) == expected
+
+
+@pytest.fixture(scope="module")
+def table_plan(tmp_path_factory):
+    return campaigns.make_plan(tmp_path_factory.mktemp("plan"), tables=("sources",))
+
+
+def build_table_campaign(plan, list_positions):
+    """Each job returns `list_positions(ra, dec)` of its centre as `sources`, through a worker's converter."""
+
+    class SourceCampaign(campaigns.FakeCampaign):
+        def make_patch_outcomes(self, shard):
+            outcomes = super().make_patch_outcomes(shard)
+            patches = np.array(outcomes.provenance.patch)
+            ra, dec = compute_centers(patches, PATCH_ORDER)
+            batch = PatchBatch(patches, ra, dec, [], PATCH_ORDER, "", 1, {}, input_radius_deg=RADIUS_DEG)
+            returned = [
+                {"coadd": b"", "catalog": self.make_catalog(patch), "sources": build_sources(*center)}
+                for patch, *center in zip(patches.tolist(), ra, dec, strict=True)
+            ]
+            converter = ResultConverter(batch, plan.pipeline.patch)
+            results = converter.convert_job_results(np.arange(len(patches)), returned)
+            assert not results.failures
+            data, sizes = results.outputs["sources"]
+            outcomes.outputs["sources"] = build_binary_array(
+                data, np.append(0, np.frombuffer(sizes, "i8").cumsum())
+            )
+            provenance = dataclasses.replace(
+                outcomes.provenance,
+                table_leaves=np.array([leaf.table_leaves for leaf in results.leaves.values()]),
+                table_summaries=np.fromiter(
+                    (leaf.table_summaries for leaf in results.leaves.values()), object
+                ),
+            )
+            return dataclasses.replace(outcomes, provenance=provenance)
+
+    def build_sources(ra, dec):
+        return pa.table(list(np.array(list_positions(ra, dec), float).reshape(-1, 2).T), ["ra", "dec"])
+
+    return SourceCampaign(plan)
+
+
+def get_center(plan, index):
+    return np.ravel(compute_centers(plan.patches[plan.patches % 11 != 5][[index]], PATCH_ORDER))
+
+
+def test_additional_table_in_another_frame_is_refused(table_plan):
+    campaign = build_table_campaign(table_plan, lambda ra, dec: [((ra + 97) % 360, dec / 3 - 40)])
+    with pytest.raises(ReleaseRefusedError, match=r"table 'sources' has 0 rows.*not ICRS"):
+        asyncio.run(publish_release(campaign))
+
+
+def test_one_job_in_hours_is_refused(table_plan):
+    wrong_center = tuple(get_center(table_plan, EQUATOR_INDEX))
+    campaign = build_table_campaign(
+        table_plan, lambda ra, dec: [(ra / 15 if (ra, dec) == wrong_center else ra, dec)]
+    )
+    with pytest.raises(ReleaseRefusedError, match=r"table 'sources'.* 1 job\(s\).*ra is in hours"):
+        asyncio.run(publish_release(campaign))
+
+
+def test_target_list_is_published_although_it_resembles_hours(table_plan):
+    ra, dec = get_center(table_plan, EQUATOR_INDEX)
+    targets = [get_center(table_plan, 0), *[(ra / 15, dec)] * 20]
+    campaign = build_table_campaign(table_plan, lambda *_: targets)
+    asyncio.run(publish_release(campaign))
+    assert campaign.release
+
+
+def test_additional_table_that_loses_one_border_row_is_published(table_plan):
+    center = get_center(table_plan, 0)
+    neighbor = find_neighbors(table_plan.patches[table_plan.patches % 11 != 5][:1], PATCH_ORDER).max(axis=1)
+    row = np.ravel(compute_centers(neighbor, PATCH_ORDER))
+    campaign = build_table_campaign(table_plan, lambda *job: [row] if job == tuple(center) else [])
+    asyncio.run(publish_release(campaign))
+    assert campaign.release

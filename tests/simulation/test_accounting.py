@@ -34,7 +34,6 @@ async def list_exclusions(cluster):
     policy=Policy(fence_after_s=3.0, reassign="all", allow_distant_rows=True), pipeline={"job_seconds": 0.1}
 )
 async def test_catalog_in_radians_is_reported_early_and_refused(cluster: SimulatedCluster) -> None:
-    """Without `allow_distant_rows`, workers would fail some of these jobs before the ledger counts them."""
     operator = cluster.operators[LYRA]
     cluster.pipeline.build_columns = lambda job: {"ra": [math.radians(job.ra)]}
     cluster.pipeline.failing_jobs = {(1, 0): "truncated raw file"}

@@ -36,6 +36,8 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
+from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.formats.rows_header import POSITION_CAUSES
 from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.pipeline.versions import InstalledCode
 from skyledger.plan.builder import build_plan
@@ -133,8 +135,16 @@ async def _run_from_cluster(
         directory = None if site.pipeline_path is None else cluster_path.parent / site.pipeline_path
     loaded = await _import_stage(pipeline, stage_name, directory, uses_debugger)
     source = ClusterInputs(client, outline.name)
-    allow_distant_rows = config.policy.allow_distant_rows if config else outline.allow_distant_rows
-    return await run_job(expander, loaded, job, client.site, source, allow_distant_rows=allow_distant_rows)
+    results = await run_job(expander, loaded, job, client.site, source)
+    summaries = results.leaves[0].table_summaries if results.leaves else ()
+    for name, summary in zip((CATALOG_OUTPUT, *pipeline.patch.tables), summaries, strict=False):
+        if summary.position_fault:
+            cause = POSITION_CAUSES.get(summary.position_fault, "ra and dec are not ICRS degrees")
+            print_diagnostic(
+                f"warning: no row of {name!r} is within reach of the patch's images; unless it is a list of "
+                f"targets, {cause}"
+            )
+    return results
 
 
 async def _import_stage(

@@ -8,11 +8,13 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from skyledger.config.redaction import redact_credentials
+from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.rows_header import (
     TABLE_LEAF_DTYPE,
     USAGE_DTYPE,
     Records,
     Rows,
+    TableSummary,
     decode_rows,
     get_output_kinds,
     get_record_dtype,
@@ -40,6 +42,7 @@ class MergedRows:
     usage: Records
     table_leaves: dict[str, Records]  # For each of the patch stage's `tables`.
     external_inputs: list[dict[str, ExternalFile]]  # Empty if no job has any.
+    table_summaries: dict[str, list[TableSummary | None]]  # By table. Empty for an image block.
 
 
 def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
@@ -110,6 +113,18 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
             for item in rows.external_inputs or [{}] * job_count
         ]
         external_inputs = [files[index] for index in winners.tolist()]
+    table_summaries = {}
+    if request.is_patch_block:
+        summaries = [
+            item
+            for rows, job_count in zip(sources, job_counts, strict=True)
+            for item in rows.table_summaries or [()] * job_count
+        ]
+        for index, name in enumerate((CATALOG_OUTPUT, *request.pipeline.patch.tables)):
+            table_summaries[name] = [
+                summaries[winner][index] if summaries[winner] and job not in exclusions else None
+                for job, winner in enumerate(winners.tolist())
+            ]
     return MergedRows(
         sources,
         source_index,
@@ -122,6 +137,7 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         usage,
         table_leaves,
         external_inputs,
+        table_summaries,
     )
 
 

@@ -44,6 +44,7 @@ class PatchProvenance:
     catalog_schema_id: ArrayLike  # `Leaf.schema_id`; 0 for a job without a catalog.
     dropped_row_count: ArrayLike = 0  # `Leaf.dropped_row_count`
     table_leaves: NDArray[np.int64] | None = None  # See `Rows.table_leaves`.
+    table_summaries: NDArray[np.object_] | None = None  # See `Rows.table_summaries`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,11 +113,13 @@ def build_completion(
     exclusions = {
         int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
     }
-    dropped_row_counts, table_leaves = [], b""
+    dropped_row_counts, table_leaves, table_summaries = [], b"", []
     if isinstance(provenance := outcomes.provenance, PatchProvenance):
         dropped_row_counts = np.broadcast_to(provenance.dropped_row_count, len(jobs))[order].tolist()
         if provenance.table_leaves is not None:
             table_leaves = provenance.table_leaves[order].astype("<i8").tobytes()
+        if provenance.table_summaries is not None:
+            table_summaries = list(provenance.table_summaries[order])
     usage = np.empty(len(jobs), USAGE_DTYPE)
     usage["duration_s"], usage["peak_memory_mib"] = outcomes.duration_s, outcomes.peak_memory_mib
     rows = Rows(
@@ -130,6 +133,7 @@ def build_completion(
         table_leaves,
         external_inputs=[] if outcomes.external_inputs is None else list(outcomes.external_inputs[order]),
         environment_digest=environment_digest,
+        table_summaries=table_summaries,
     )
     files = [file for file, _ in packs]
     completion = Completion(

@@ -5,6 +5,7 @@ merges thousands of small completions with one concatenation. Offsets are not st
 outputs in the stage's order, each with its values in job order.
 """
 
+import enum
 import functools
 from typing import Annotated
 
@@ -18,8 +19,8 @@ from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
 
-ROWS_MAGIC = b"SLR\x03"  # The last byte is the format version.
-_READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", ROWS_MAGIC)
+ROWS_MAGIC = b"SLR\x04"  # The last byte is the format version.
+_READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", b"SLR\x03", ROWS_MAGIC)
 DIGEST_BYTES = 32
 MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500
@@ -38,6 +39,35 @@ _PATCH_FIELDS = (
 )
 
 
+class PositionFault(enum.IntEnum):
+    """Above NONE, a table has no row within reach of its patch's images."""
+
+    NONE = 0
+    DISTANT = 1
+    # Most rows would be within reach under one of these interpretations.
+    RADIANS = 2
+    HOURS = 3
+    SWAPPED = 4
+
+
+POSITION_CAUSES = {
+    PositionFault.RADIANS: "ra and dec are in radians",
+    PositionFault.HOURS: "ra is in hours",
+    PositionFault.SWAPPED: "ra and dec are swapped",
+}
+
+
+class TableSummary(Message, frozen=True):
+    """What publication must know about one job's table, without reading its rows."""
+
+    # The position fields are 0 for an empty table, and for one whose rows follow the catalog's.
+    dropped_count: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] = 0
+    # Equal for equal returned positions, in any order.
+    position_digest: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
+    position_fault: PositionFault = PositionFault.NONE
+    large_integer_columns: tuple[str, ...] = ()  # Those with a value that float64 may not hold.
+
+
 class Rows(Message, frozen=True):
     worker: str
     pipeline_version: str
@@ -52,6 +82,8 @@ class Rows(Message, frozen=True):
     # Parallel to `records`, by name. Empty if the stage declares none.
     external_inputs: Annotated[list[dict[str, ExternalFile]], AddedIn(2)] = []
     environment_digest: Annotated[str, msgspec.Meta(max_length=64), AddedIn(3)] = ""  # Empty if no job ran.
+    # Parallel to `records`: for the catalog and each of `tables`, or for none. Empty for image jobs.
+    table_summaries: Annotated[list[tuple[TableSummary, ...]], AddedIn(4)] = []
 
 
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
@@ -122,6 +154,9 @@ def validate_completion(
     table_leaf_bytes = len(jobs) * len(pipeline.patch.tables) * is_patch_block * TABLE_LEAF_DTYPE.itemsize
     if len(rows.table_leaves) not in (0, table_leaf_bytes):
         raise ValueError(f"table_leaves has {len(rows.table_leaves)} bytes; expected {table_leaf_bytes}")
+    summary_counts = set(map(len, rows.table_summaries)) - {0, 1 + len(pipeline.patch.tables)}
+    if summary_counts or len(rows.table_summaries) not in (0, len(jobs) * is_patch_block):
+        raise ValueError("table_summaries does not have one item for each patch job and table")
     if len(rows.external_inputs) not in (0, len(jobs)):
         raise ValueError(f"external_inputs has {len(rows.external_inputs)} items; expected {len(jobs)}")
     records = np.frombuffer(rows.records, dtype)

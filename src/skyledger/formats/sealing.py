@@ -17,6 +17,7 @@ from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, ManifestHeader, for
 from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
 from skyledger.formats.reused_rows import REUSED_FROM, SourceRows, count_versions, insert_reused_rows
 from skyledger.formats.rows_header import get_output_kinds
+from skyledger.formats.table_summaries import build_summary_columns
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.storage import SealRequest
@@ -141,6 +142,8 @@ def _build_patch_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> 
     for name, leaves in merged.table_leaves.items():
         columns[f"{name}_row_count"] = convert_to_arrow(leaves["row_count"] * ~is_excluded)
         columns[f"{name}_schema_id"] = convert_to_arrow(leaves["schema_id"])
+    for name, summaries in merged.table_summaries.items():
+        columns |= build_summary_columns(name, summaries)
     return columns
 
 

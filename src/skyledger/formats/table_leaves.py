@@ -20,7 +20,7 @@ from skyledger.formats.catalog import (
     validate_column_names,
 )
 from skyledger.formats.catalog_schema import is_subtype, unify_schemas, widen_table
-from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
+from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, get_null_mask
 from skyledger.formats.leaf_columns import convert_durations
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.release import OBJECTS_PER_PATCH
@@ -44,6 +44,7 @@ def encode_table_leaf(table: pa.Table, catalog: pa.Table, patch: int, order: int
     validate_column_names(names, (*ADDED_COLUMNS, *OBJECT_POSITION_COLUMNS))
     if REFERENCE_COLUMN not in names:
         return encode_leaf(table, patch, order, ROW_ID_COLUMN)
+    _validate_own_declinations(table)
     references = _read_references(table[REFERENCE_COLUMN], catalog.num_rows)
     positions, cells, object_rows = locate_rows(catalog.select(["ra", "dec"]), patch, order)
     table = convert_durations(table.drop_columns(REFERENCE_COLUMN))
@@ -100,6 +101,17 @@ def rename_object_positions(schema: pa.Schema) -> pa.Schema:
         return schema
     names = dict(zip(("ra", "dec"), OBJECT_POSITION_COLUMNS, strict=True))
     return pa.schema(field.with_name(names.get(field.name, field.name)) for field in schema)
+
+
+def _validate_own_declinations(table: pa.Table) -> None:
+    """A dependent table's own `dec` locates no row, so it may be null or NaN."""
+    if "dec" not in table.schema.names:
+        return
+    column = table["dec"]
+    if pa.types.is_floating(column.type) or pa.types.is_integer(column.type):
+        dec = convert_to_numpy(column.cast(pa.float64()), np.float64)
+        if len(rows := np.flatnonzero((np.abs(dec) > 90) & ~get_null_mask(column))):
+            raise ValueError(f"row {rows[0]} has dec = {dec[rows[0]]}; expected -90 to 90 degrees, or null")
 
 
 def _read_references(column: pa.ChunkedArray, catalog_row_count: int) -> IntArray:

@@ -133,7 +133,7 @@ class PatchBatch:
     attempt: int
     parameters: Mapping[str, Any]
     external_input_specs: Mapping[str, ExternalInputSpec] = field(default_factory=dict)
-    # For the worker: every input lies within this distance of its patch's centre. 180 allows any row.
+    # For the worker: every input lies within this distance of its patch's centre.
     input_radius_deg: float = 180.0
 
     @property

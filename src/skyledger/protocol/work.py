@@ -43,7 +43,6 @@ class Lease(Message, frozen=True):
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
     resources: Resources = NO_RESOURCES  # The resources that each job needs.
     is_probe: bool = False  # The job is already done, and tests the machine. Only a sample reports it (R20).
-    allow_distant_rows: bool = False  # See `PolicySpec`.
 
 
 class HeldLease(Message, frozen=True):

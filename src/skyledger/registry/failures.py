@@ -27,7 +27,6 @@ _INFRASTRUCTURE_MESSAGES = (
     HUNG_STORAGE_MESSAGE,
     BLOCKED_PROCESS_MESSAGE,
     UNCOVERED_CODE_MESSAGE,
-    "set policy.allow_distant_rows",  # Correct positions can cause this failure, so an operator decides.
     *map(os.strerror, _STORAGE_ERRNOS + _NETWORK_ERRNOS),
 )
 # Libraries that replace the system's message with their own.

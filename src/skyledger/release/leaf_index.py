@@ -73,7 +73,7 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
     def add_manifests(manifests: list[bytes]) -> None:
         for accepted, contents in sorted(zip(blocks, manifests, strict=True)):
             manifest = Manifest(contents)
-            for table in _list_tables(manifest):
+            for table in list_tables(manifest):
                 leaves, jobs = list_leaves(manifest, table)
                 records.setdefault(table, []).append(leaves.tobytes())
                 schema_ids = convert_to_numpy(manifest.read_columns([f"{table}_schema_id"])[0], np.int64)
@@ -108,7 +108,7 @@ def merge_leaf_records(parts: Iterable[bytes]) -> Records:
     return records.take(records["patch"].argsort(kind="stable"))
 
 
-def _list_tables(manifest: Manifest) -> list[str]:
+def list_tables(manifest: Manifest) -> list[str]:
     published = (name for name, kind in manifest.header.outputs.items() if kind == FileKind.PUBLISHED)
     return [name for name in published if f"{name}_schema_id" in manifest.file.schema.names]
 

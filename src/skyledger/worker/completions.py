@@ -127,6 +127,7 @@ class CompletionBuffer:
             leaves = [merged.leaves.get(row, LeafSummary()) for row in range(self.row_count)]
             names = ("catalog_row_count", "catalog_schema_id", "dropped_row_count")
             columns.update(zip(names, np.array([leaf[: len(names)] for leaf in leaves]).T, strict=True))
+            columns["table_summaries"] = np.fromiter((leaf.table_summaries for leaf in leaves), object)
             if no_leaves := ((0, 0),) * len(next(iter(self._parts)).pipeline.patch.tables):
                 columns["table_leaves"] = np.array([leaf.table_leaves or no_leaves for leaf in leaves])
 

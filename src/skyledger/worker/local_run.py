@@ -62,8 +62,6 @@ async def run_job(
     job: JobRef,
     site: str,
     source: ClusterInputs | None = None,
-    *,
-    allow_distant_rows: bool = False,
 ) -> Results:
     """`pipeline` has only the job's stage. A patch job needs `source`."""
     (stage,) = pipeline.stages.values()
@@ -78,7 +76,6 @@ async def run_job(
         inputs=[],
         is_urgent=False,
         resources=resources,
-        allow_distant_rows=allow_distant_rows,
     )
     lease = LeaseState(grant, pipeline.spec, 0.0)
     preparer = LeasePreparer(expander.plan, expander, site, partial(_locate_inputs, source))

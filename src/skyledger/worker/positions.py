@@ -1,18 +1,28 @@
-"""Recognizes a table whose `ra` and `dec` are in another unit, or swapped.
+"""Describes the positions of a job's table, so that publication can tell wrong ones from a list of targets.
 
-Distant rows alone prove nothing, since a job may return a whole list of targets for skyledger to trim.
+One job cannot: for some patch, any distant list looks as if it were in another unit.
 """
 
 import numpy as np
 import pyarrow as pa
+import xxhash
 
 from skyledger.formats.catalog import read_degrees
+from skyledger.formats.rows_header import PositionFault
 from skyledger.plan.arrays import FloatArray
 from skyledger.plan.search import compute_separations
 
 
-def validate_positions(table: pa.Table, center_ra: float, center_dec: float, radius_deg: float) -> None:
-    """Raise `ValueError` if no row lies in this cone, but most do under another interpretation."""
+def hash_positions(table: pa.Table) -> int:
+    """Return a digest from 1 to 2**62 that does not depend on the order of the rows."""
+    sums = np.array([read_degrees(table, name).view(np.uint64).sum() for name in ("ra", "dec")])
+    return (xxhash.xxh3_64_intdigest(sums.tobytes(), seed=table.num_rows) >> 2) + 1
+
+
+def find_position_fault(
+    table: pa.Table, center_ra: float, center_dec: float, radius_deg: float
+) -> PositionFault:
+    """The cone contains all of the patch's images."""
 
     def count_nearby_rows(ra: FloatArray, dec: FloatArray) -> int:
         is_valid = (np.abs(dec) <= 90) & (np.abs(ra) <= 360)
@@ -21,14 +31,12 @@ def validate_positions(table: pa.Table, center_ra: float, center_dec: float, rad
 
     ra, dec = read_degrees(table, "ra"), read_degrees(table, "dec")
     if count_nearby_rows(ra % 360, dec):
-        return
-    for cause, positions in (
-        ("ra and dec are in radians", (np.degrees(ra), np.degrees(dec))),
-        ("ra is in hours", (ra * 15, dec)),
-        ("ra and dec are swapped", (dec, ra)),
+        return PositionFault.NONE
+    for fault, positions in (
+        (PositionFault.RADIANS, (np.degrees(ra), np.degrees(dec))),
+        (PositionFault.HOURS, (ra * 15, dec)),
+        (PositionFault.SWAPPED, (dec, ra)),
     ):
-        if (row_count := count_nearby_rows(*positions)) > len(ra) / 2:
-            raise ValueError(
-                f"no row is within {radius_deg:.2g} degrees of the patch's centre, but {row_count:,} of "
-                f"{len(ra):,} are if {cause}; return ICRS degrees, or set policy.allow_distant_rows = true"
-            )
+        if count_nearby_rows(*positions) > len(ra) / 2:
+            return fault
+    return PositionFault.DISTANT

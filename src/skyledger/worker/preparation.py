@@ -117,6 +117,5 @@ class LeasePreparer:
             lease.pipeline.get_parameters("patch"),
             lease.pipeline.patch.external_inputs,
         )
-        if not grant.allow_distant_rows:
-            batch.input_radius_deg = plan.camera.detector_diameter_deg + compute_cell_radius_deg(batch.order)
+        batch.input_radius_deg = plan.camera.detector_diameter_deg + compute_cell_radius_deg(batch.order)
         return batch, LeaseInputs(locations, groups, columns, shard.block[images].astype(np.int64))

@@ -13,9 +13,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.config.redaction import redact_job_text
-from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
+from skyledger.formats.catalog import CATALOG_OUTPUT, Leaf, encode_leaf
 from skyledger.formats.columns import get_value_buffers
-from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
+from skyledger.formats.numeric_types import list_large_integer_columns
+from skyledger.formats.rows_header import MAX_OUTPUT_BYTES, PositionFault, TableSummary
 from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
@@ -23,7 +24,7 @@ from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.specs.pipeline import REFERENCE_COLUMN, StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
-from skyledger.worker.positions import validate_positions
+from skyledger.worker.positions import find_position_fault, hash_positions
 
 _SIZE = struct.Struct("q")
 
@@ -46,6 +47,9 @@ class LeafSummary(NamedTuple):
     schema_id: int = 0
     dropped_row_count: int = 0
     table_leaves: tuple[tuple[int, int], ...] = ()  # The row count and schema id of each of `tables`.
+    table_summaries: tuple[TableSummary, ...] = ()  # Of the catalog, then of each of `tables`.
+    # The id of the schema that the leaf was converted to, if it kept a numeric type of its own.
+    declared_schema_id: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -158,24 +162,19 @@ class ResultConverter:
         try:
             catalog = self._cast_table(name, tables[name][row])
             leaves = {name: encode_leaf(catalog, patch, order)}
-            if catalog.num_rows and not leaves[name].row_count:
-                validate_positions(catalog, *cone)
+            summaries = [_summarize_table(catalog, leaves[name], cone)]
             for name in self.config.tables:
                 table = self._cast_table(name, tables[name][row])
                 leaves[name] = encode_table_leaf(table, catalog, patch, order)
-                if (
-                    table.num_rows
-                    and not leaves[name].row_count
-                    and REFERENCE_COLUMN not in table.schema.names
-                ):
-                    validate_positions(table, *cone)
+                is_dependent = REFERENCE_COLUMN in table.schema.names
+                summaries.append(_summarize_table(table, leaves[name], None if is_dependent else cone))
         except (ValueError, pa.ArrowException) as error:
             results.add_error(row, OutputError(f"output {name!r}: {error}"))
             return {}
         leaf, *others = leaves.values()
         table_leaves = tuple((other.row_count, other.schema_id) for other in others)
         results.leaves[row] = LeafSummary(
-            leaf.row_count, leaf.schema_id, leaf.dropped_row_count, table_leaves
+            leaf.row_count, leaf.schema_id, leaf.dropped_row_count, table_leaves, tuple(summaries)
         )
         return {name: leaf.contents for name, leaf in leaves.items()}
 
@@ -183,6 +182,15 @@ class ResultConverter:
         if not isinstance(table, pa.Table):
             raise ValueError(f"got {format_type_name(table)}; expected a pyarrow.Table")
         return cast_catalog(table, resolve_column_types(self.config, name))
+
+
+def _summarize_table(table: pa.Table, leaf: Leaf, cone: tuple[float, float, float] | None) -> TableSummary:
+    """`cone` contains the patch's images. It is None if the table is not trimmed by its own positions."""
+    large_columns = list_large_integer_columns(table) if leaf.row_count else ()
+    if cone is None or not table.num_rows:
+        return TableSummary(large_integer_columns=large_columns)
+    fault = PositionFault.NONE if leaf.row_count else find_position_fault(table, *cone)
+    return TableSummary(leaf.dropped_row_count, hash_positions(table), fault, large_columns)
 
 
 def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:

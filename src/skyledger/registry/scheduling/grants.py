@@ -226,7 +226,6 @@ class GrantBuilder:
                 exclusion_reason=exclusion_reason,
                 resources=resources,
                 is_probe=is_probe,
-                allow_distant_rows=self.campaign.ledger.spec.policy.allow_distant_rows,
             )
         )
         return lease
