@@ -44,8 +44,16 @@ class CampaignSpec(Message, frozen=True):
 class CatalogSchema(Message, frozen=True):
     schema_id: int  # See `skyledger.formats.catalog.Leaf`.
     columns: bytes  # In Arrow's IPC format. Only workers decode it.
-    # `digest` covers the stored names, types and units. Leaves with equal digests can share a release.
+    # `digest` covers the stored names, order, types and units.
     digest: bytes
+    # Omits the order and the numeric types, which publication unifies. Empty if it may not: earlier builds
+    # did not record which leaves have large integers.
+    compatibility_digest: Annotated[bytes, AddedIn(4)] = b""
+    large_integer_columns: Annotated[tuple[str, ...], AddedIn(4)] = ()  # Of the leaf that gave the schema.
+
+    def is_compatible(self, other: "CatalogSchema") -> bool:
+        """Return whether leaves of both schemas can share a release."""
+        return self.digest == other.digest or b"" != self.compatibility_digest == other.compatibility_digest
 
 
 class BlockRecord(Message, frozen=True):
