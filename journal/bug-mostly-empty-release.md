@@ -15,11 +15,8 @@ Simulation seed 910015 excluded 10 of 16 patches, and was now rightly refused. A
 **Rejected.** Failing an attempt with a distant row would break every pipeline that lets skyledger trim a larger catalog, and would miss results that are already accepted.
 A first version with the haversine formula took 86 s for 1.8M patches, half of them emptied. Dot products take 5 s.
 
-**Not detected.** Wrong positions in a survey that is hardly larger than one image, or in jobs that each still keep a row. Rows that an additional table without `catalog_row` drops are not counted.
-Workers [recognize the common causes](bug-positions-in-another-unit.md) in every table.
+**Not detected.** Wrong positions in a survey that is hardly larger than one image, or in jobs that each still keep a row.
+[Additional tables and other units](bug-positions-in-another-unit.md) have their own entry.
 
 **Cost.** One stored policy field, and one call between stores. Publication reads the patch manifests again if the blocks with an emptied patch dropped more rows than the catalog has.
 `status` lacks these counts, so only `release check` and `release publish` show this refusal.
-
-**Third round.** An independent tester (a model) had a correct target list fail as hours, and `on_exhausted = "exclude"` then removed those patches.
-The policy now leaves such a job to the operator. The false failure is open (`tests/known_bugs/known/target_list_fails_as_hours.py`).

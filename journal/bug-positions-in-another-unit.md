@@ -1,21 +1,21 @@
-# Beside 3.10: radians publish in an additional table, or near the origin
+# Beside 3.10: wrong positions publish in an additional table, or near the origin
 
-**Found by** an independent tester (a model) of the release fixes. An additional table in radians kept 0 of 1,000 rows.
-A catalog in radians of a 3 x 3 degree field at ra = dec = 0 kept 300 of 6,800. Both releases verified.
+**Found by** independent testers (models) of the release fixes. An additional table in radians, or in Galactic coordinates, kept none of its rows.
+A catalog in radians of a 3 x 3 degree field at ra = dec = 0 kept 300 of 6,800. All three releases verified. A table with `catalog_row` could also publish its own `dec = 200`.
 
-**Cause.** Publication sees only counts, and only those of `catalog`. Near the origin, radians give the counts of a correct catalog with one dense cluster.
+**Cause.** Publication saw only counts, and only those of `catalog`. Near the origin, radians give the counts of a correct catalog with one dense cluster.
 
-**Fix.** The worker, which has the positions, checks each table that keeps no row. The attempt fails if no row is within reach of the patch's images,
-but most would be if read as radians, as hours or swapped. The error names that cause, at the first patch job and in `jobs run`. `policy.allow_distant_rows` turns the check off.
-Publication keeps its check, for other causes and for results of earlier builds.
+**First attempt.** The worker failed a job with no row within reach of its images, if most would be as radians, as hours or swapped. That missed other frames.
+It also failed a correct list of targets, which for some patch always looks like hours, and `on_exhausted = "exclude"` then removed those patches.
 
-**Test.** `tests/worker/test_positions.py`.
+**Fix.** One job cannot decide, so it only records a `TableSummary` of each table: dropped rows, a digest of the positions, and the suspected unit. Publication first
+sets aside the jobs whose digest is that of a job that keeps a row: they returned a list. It refuses any other suspected job, and applies the catalog's count of lost rows to every table.
+An additional table may lose 8 more rows within reach, or one faint source on a border would refuse a nearly empty table. A dependent table's own `dec` beyond 90 degrees fails the attempt.
 
-**Rejected.** Failing every attempt with a distant row would break pipelines that return a whole list of targets, as the docs of 8131c54 allow.
+**Tests.** `tests/release/test_dropped_rows.py`, `tests/worker/test_positions.py`, and a case of `test_invalid_table_is_refused`.
 
-**Open.** An additional table whose positions are wrong in another way, such as Galactic coordinates, still loses its rows silently (`tests/known_bugs/releases/additional_table_in_another_frame.py`).
-Refusing a table that loses every row needs its dropped counts in rows and manifests, and so a new version of both formats. That was not attempted.
-Radians also pass in a survey that lies wholly within one image's reach of the origin, where they are possible positions.
+**Not detected.** Wrong positions that still give each job a row in its patch, and additional tables of results from earlier builds.
 
-**Cost.** Up to four distance calculations for a table that keeps no row. One field each in leases and campaign outlines, and no stored format.
-A job that returns a distant, compact list of targets now fails if its patch lies just where another interpretation puts most of them. That pipeline needs `allow_distant_rows`.
+**Cost.** Rows and manifests have version 4, with about 13 bytes per patch job and table. With `tables`, publication reads the patch manifests once more.
+A wrong unit no longer fails the first job: `jobs run` warns, `status` shows a catalog that loses nearly all rows, and publication refuses.
+A list of targets wholly outside the survey, or that differs between jobs, may need `allow_distant_rows`.
