@@ -7,11 +7,12 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.net.rpc import RpcError
+from skyledger.protocol.control import DrainSite, FenceSite, ResumeSite
 from skyledger.protocol.frontend import PollBatch, RelayedPoll, WorkerStatus
 from skyledger.protocol.work import HeldLease, PollRequest
 from skyledger.registry.entries import PlanHeld, WorkerChange
 from skyledger.registry.scheduling.dispatch import OFFERS_PER_STEP, REVIEWS_PER_TICK, DispatchMachine
-from tests.ledger.fixtures import CAMPAIGN
+from tests.ledger.fixtures import CAMPAIGN, I1, NORTHMOOR
 from tests.registry.fixtures import SiteHarness, decode_jobs
 
 TIMEOUT_S = 5.0
@@ -180,3 +181,25 @@ def test_a_job_stays_leased_until_its_last_lease_ends():
         assert leader.machine.leases.find_leased_jobs(lease.block, lease.epoch) == BitMap(decode_jobs(lease))
         leader.send_batch(leader.build_poll(name, 3, status=WorkerStatus.ANSWERED))
     assert not leader.machine.leases.find_leased_jobs(lease.block, lease.epoch)
+
+
+def test_site_leases_nothing_from_the_entry_that_fences_it_until_it_is_resumed():
+    leader = Leader()
+    leader.site.ledger.commit_action(FenceSite(NORTHMOOR))
+    leader.site.copy_ledger()
+    assert leader.send_batch(leader.build_poll("w", 1)) == {}
+    assert not leader.machine.has_offers
+    leader.site.ledger.commit_action(ResumeSite(NORTHMOOR))
+    leader.site.copy_ledger()
+    leader.machine.offer_work(0.0)
+    assert leader.send_batch()["w"]
+
+
+def test_drained_site_leases_nothing_until_its_surplus_blocks_are_withheld():
+    leader = Leader()
+    leader.site.ledger.commit_action(DrainSite(NORTHMOOR), NORTHMOOR)
+    leader.site.copy_ledger()
+    assert leader.send_batch(leader.build_poll("w", 1)) == {}
+    leader.machine.withhold_blocks(frozenset(range(5)) - {I1})
+    leader.machine.offer_work(0.0)
+    assert {lease.block for lease in leader.send_batch()["w"]} == {I1}

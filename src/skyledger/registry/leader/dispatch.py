@@ -85,9 +85,8 @@ class Dispatcher:
         return self.scheduler.queue.compute_input_priority(block) if self.scheduler else 0.0
 
     def withhold_blocks(self, blocks: frozenset[int]) -> None:
-        if self.scheduler:
-            with self._run_step():
-                self.scheduler.queue.withhold_blocks(blocks)
+        with self._run_step():
+            self._machine.withhold_blocks(blocks)
 
     def set_policy_exclusions(self, exclusions: Exclusions) -> None:
         if self.scheduler:

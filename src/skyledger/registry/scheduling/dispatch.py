@@ -52,6 +52,7 @@ class DispatchMachine:
         self._occupied_front_ends: set[str] = set()  # Had workers when the review round started.
         self._due_workers: deque[WorkerState] = deque()  # `offer_work` continues with their reviews.
         self._pipeline_version: str | None = None
+        self._draining_scheduler: Scheduler | None = None  # It withholds the surplus blocks of a drain.
 
     @property
     def knows_all_leases(self) -> bool:
@@ -124,6 +125,13 @@ class DispatchMachine:
             if workers:
                 self._idle_workers[size] = workers  # Last, so that the sizes take turns.
             offer_count += max(1, len(self._answer_poll(worker, now)))
+
+    def withhold_blocks(self, blocks: frozenset[int]) -> None:
+        """`blocks` must follow from the site's current copy of the ledger."""
+        is_drained = self._registry.site in self._registry.ledger.site_modes.drained
+        self._draining_scheduler = self.scheduler if is_drained else None
+        if self.scheduler:
+            self.scheduler.queue.withhold_blocks(blocks)
 
     def answer_worker(self, name: str, now: float) -> None:
         self._answer_poll(self.leases.workers[name], now)
@@ -249,7 +257,7 @@ class DispatchMachine:
         pipeline = None if request.announced == ledger.pipeline_digest else ledger.pipeline
         if request.campaign != ledger.name:
             return PollReply(request.sequence, ledger.spec.plan, [], [], pipeline) if pipeline else None
-        if self.knows_all_leases and not (self.is_paused or request.backlog):
+        if self._allows_leases() and not request.backlog:
             leases = scheduler.grant_leases(worker, now)
         cancelled_ids = scheduler.cancel_leases(worker, now)
         recalled_ids = scheduler.list_recalled_leases(worker, now)
@@ -289,10 +297,14 @@ class DispatchMachine:
         return next((size for size in self._idle_workers if self._can_lease(size.can_hold)), None)
 
     def _can_lease(self, accept: DemandFilter) -> bool:
-        scheduler = self.scheduler
-        return bool(
-            scheduler and self.knows_all_leases and not self.is_paused and scheduler.can_lease(accept)
-        )
+        return bool(self.scheduler and self._allows_leases() and self.scheduler.can_lease(accept))
+
+    def _allows_leases(self) -> bool:
+        """A fence or drain holds from its entry on, which is when its command returns."""
+        site, modes = self._registry.site, self._registry.ledger.site_modes
+        if site in modes.fenced or (site in modes.drained and self._draining_scheduler is not self.scheduler):
+            return False
+        return self.knows_all_leases and not self.is_paused
 
     def follow_campaign(self) -> None:
         campaign = self._registry.latest_campaign
