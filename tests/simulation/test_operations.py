@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from pyroaring import BitMap
 
+from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.protocol.control import Cancel, DrainSite, ExcludeJobs, FenceSite, JobSet, ResumeSite
@@ -131,3 +132,32 @@ async def test_excluded_jobs_need_no_site_that_can_read_their_images(cluster: Si
     await cluster.wait_for_acceptance()
     for block in blocks:
         assert cluster.campaign.records[block].seal.excluded_job_count == graph.job_counts[block]
+
+
+@pytest.mark.slow
+@simulate_cluster(
+    site_sets=((NORTHMOOR,), SITES, SITES), worker_count=1, slot_count=1, pipeline={"job_seconds": 1.0}
+)
+async def test_done_jobs_of_a_fenced_site_that_answers_can_be_excluded(cluster: SimulatedCluster) -> None:
+    operator, graph = cluster.operators[LYRA], cluster.plan.graph
+    jobs = {
+        block: BitMap(range(graph.job_counts[block]))
+        for block in range(graph.block_count)
+        if not graph.can_run(block, LYRA)
+    }
+    await cluster.submit_campaign()
+
+    def has_partial_block() -> bool:
+        progress = cluster.find_leader(NORTHMOOR).node.registry.latest_campaign.progress
+        return any(0 < len(progress[block].done) < len(jobs[block]) for block in jobs.keys() & progress)
+
+    await cluster.wait_until(lambda: count_done_jobs(cluster, NORTHMOOR) and has_partial_block(), "it starts")
+    cluster.list_hosts(NORTHMOOR, Role.WORKER)[0].kill()
+    await operator.commit_action(None, FenceSite(NORTHMOOR))
+    cluster.pipeline.job_seconds = 0.1
+    await asyncio.sleep(3)
+    assert has_partial_block()
+    jobs = {block: jobs[block] for block in jobs if not cluster.campaign.get_manifest(block)}
+    counts = await (await JobsClient.connect(operator, None)).exclude_jobs(jobs, "raw archive lost")
+    assert counts.excluded_job_count == sum(map(len, jobs.values()))
+    await cluster.wait_for_acceptance()

@@ -77,8 +77,8 @@ def format_exclusion(answer: Mapping[str, Any]) -> Iterator[str]:
         yield f"{job_count:,} selected job(s) were already excluded"
     if job_count := answer["unconfirmed_job_count"]:
         yield (
-            f"{job_count:,} more job(s) are at a silent or lagging site, and will be excluded unless they "
-            "finish first; repeat the command to find out"
+            f"{job_count:,} more job(s) are at a silent, fenced or lagging site, and will be excluded unless "
+            "that site's result is accepted; repeat the command to find out"
         )
 
 

@@ -171,7 +171,10 @@ def merge_job_sets(job_sets: Iterable[JobSet | JobGroup]) -> dict[int, BitMap]:
 
 def _classify_exclusion(group: JobGroup) -> Literal["excluded", "done", "unconfirmed"]:
     if group.state in protocol.DONE_STATES:
-        return "excluded" if group.is_excluded else "done"
+        if group.is_excluded:
+            return "excluded"
+        # The fence revokes the result, but a block may be unable to move until all its jobs are excluded.
+        return "unconfirmed" if group.is_fenced else "done"
     may_finish = group.exclusion_reason is None or group.state == "unknown"
     return "unconfirmed" if may_finish else "excluded"
 

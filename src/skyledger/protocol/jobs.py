@@ -74,6 +74,7 @@ class JobGroup(Message, frozen=True):
     missing_inputs: list[MissingInput]
     quotes_failure: bool = False  # `detail` has the failure message of the first of `jobs` only.
     is_excluded: bool = False  # The jobs are done, and their outcome is known to be an exclusion.
+    is_fenced: bool = False  # The block is unaccepted, and leaves its fenced owner once a site can run it.
 
 
 def encode_job_sets(jobs: Mapping[int, BitMap]) -> list[JobSet]:

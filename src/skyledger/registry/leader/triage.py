@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from collections import defaultdict
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.config.cluster import Role
@@ -48,7 +49,13 @@ class TriageHandler:
             can_forward = caller.role == Role.OPERATOR and record.seal is None
             by_site[record.owner if can_forward else campaign.site][block] = jobs
         replies = await asyncio.gather(*(self._ask_site(campaign, *item) for item in by_site.items()))
-        return list(itertools.chain.from_iterable(replies))
+        modes = self._context.machine.ledger.site_modes  # The owner's copy may lack its fence.
+        return [
+            replace(group, is_fenced=True)
+            if group.owner in (*modes.fenced, *modes.silent) and group.state != "accepted"
+            else group
+            for group in itertools.chain.from_iterable(replies)
+        ]
 
     async def _ask_site(self, campaign: SiteCampaign, site: str, jobs: dict[int, BitMap]) -> list[JobGroup]:
         if self._peers.is_live(site):
