@@ -1,6 +1,8 @@
 """Sites that are cut off, fenced, destroyed or without workers."""
 
 import asyncio
+import contextlib
+import itertools
 import time
 
 import pytest
@@ -15,9 +17,9 @@ from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import CONFIRM_FILES, OFFER_BLOCK, Offer
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.store import PUT_PIECES, Piece
-from skyledger.registry.leader.peers import MAX_ELECTION_S
 from skyledger.store.client import StoreClient
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
+from tests.simulation.network import Cut
 from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 
@@ -209,14 +211,104 @@ def test_silence_adds_up_across_faults_of_the_other_sites(has_failovers: bool) -
     simulate_cluster(policy=Policy(fence_after_s=9), worker_count=0)(run_script)()
 
 
-@pytest.mark.slow
-@simulate_cluster(policy=Policy(fence_after_s=5.0, reassign="all"), pipeline={"job_seconds": 5.0})
-async def test_a_slow_election_delays_the_fence_up_to_a_limit(cluster: SimulatedCluster) -> None:
+simulate_long_jobs = simulate_cluster(
+    policy=Policy(fence_after_s=5.0, reassign="all"), pipeline={"job_seconds": 5.0}
+)
+
+
+async def kill_leader_of_northmoor(cluster: SimulatedCluster) -> list:
+    """Return its followers."""
     await start_campaign(cluster, done_job_count=1)
-    for host in cluster.list_hosts(NORTHMOOR, Role.REGISTRY):
-        host.node.registry_group._driver.core.handle_tick = lambda: None
-    cluster.find_leader(NORTHMOOR).kill()
-    await asyncio.sleep(MAX_ELECTION_S - 3)
+    leader = cluster.find_leader(NORTHMOOR)
+    leader.kill()
+    return [host for host in cluster.list_hosts(NORTHMOOR, Role.REGISTRY) if host is not leader]
+
+
+async def expect_fence(cluster: SimulatedCluster, min_delay_s: float, max_delay_s: float) -> None:
+    await asyncio.sleep(min_delay_s)
     assert MoveReason.FENCE not in list_move_reasons(cluster)
-    await asyncio.sleep(6)
+    await asyncio.sleep(max_delay_s - min_delay_s)
     assert MoveReason.FENCE in list_move_reasons(cluster)
+
+
+@pytest.mark.slow
+@simulate_long_jobs
+async def test_a_slow_election_of_a_working_majority_causes_no_fence(cluster: SimulatedCluster) -> None:
+    cores = [host.node.registry_group._driver.core for host in await kill_leader_of_northmoor(cluster)]
+    for core in cores:
+        core.handle_tick = lambda: None
+    await asyncio.sleep(120)
+    for core in cores:
+        del core.handle_tick
+    await cluster.wait_for_acceptance()
+    assert MoveReason.FENCE not in list_move_reasons(cluster)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["partition", "one_direction", "reboot", "hung_disk"])
+def test_a_majority_that_answers_but_cannot_elect_is_fenced_after_a_minute(fault: str) -> None:
+    async def run_script(cluster: SimulatedCluster) -> None:
+        first, second = await kill_leader_of_northmoor(cluster)
+        if fault == "reboot":
+            first.kill(reboot=True)
+            first.start()
+        elif fault != "hung_disk":
+            cut = Cut.BOTH_DIRECTIONS if fault == "partition" else Cut.DIALS
+            cluster.fabric.cut_node_link(first.name, second.name, cut)
+        with first.hang_disk() if fault == "hung_disk" else contextlib.nullcontext():
+            await expect_fence(cluster, 57, 63)
+
+    simulate_long_jobs(run_script)()
+
+
+def cut_outbound_dials(cluster: SimulatedCluster, site: str) -> None:
+    for source, target in itertools.product(cluster.list_hosts(site), cluster.list_hosts()):
+        if target.site != site:
+            cluster.fabric.cut_node_link(source.name, target.name, Cut.DIALS)
+
+
+@pytest.mark.slow
+@simulate_long_jobs
+async def test_a_site_that_answers_but_cannot_dial_is_fenced_after_30_s(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    cut_outbound_dials(cluster, NORTHMOOR)
+    await expect_fence(cluster, 29, 40)
+    cluster.pipeline.job_seconds = 0.1
+    await cluster.wait_for_acceptance()
+    await cluster.publish_release()
+    cluster.fabric.heal_all()
+    copy = cluster.find_leader(LYRA).node.registry.ledger
+    await cluster.wait_until(lambda: not copy.out_of_service_sites, "northmoor rejoins")
+    await cluster.finish_campaign()
+
+
+@pytest.mark.slow
+@simulate_cluster(policy=Policy(fence_after_s=80), worker_count=0)
+async def test_time_without_a_quorum_adds_up_across_failovers(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    cut_outbound_dials(cluster, NORTHMOOR)
+    await asyncio.sleep(45)
+    for leader in list(map(cluster.find_leader, (LYRA, WESTHAVEN, NORTHMOOR))):
+        leader.kill()
+        leader.start()
+    await expect_fence(cluster, 34, 50)
+
+
+@pytest.mark.slow
+@simulate_long_jobs
+async def test_an_outage_of_the_whole_ledger_causes_no_fence(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    hosts = cluster.list_hosts(role=Role.REGISTRY)
+    cores = {host: host.node.ledger_group._driver.core for host in hosts}
+    leader = next(host for host in hosts if host.node.ledger_group.is_leader)
+    leader.kill()
+    del cores[leader]
+    for core in cores.values():
+        core.handle_tick = lambda: None
+    await asyncio.sleep(50)
+    assert (await cluster.operators[LYRA].get_status()).stale
+    for core in cores.values():
+        del core.handle_tick
+    cluster.pipeline.job_seconds = 0.1
+    await cluster.wait_for_acceptance()
+    assert MoveReason.FENCE not in list_move_reasons(cluster)

@@ -96,13 +96,28 @@ class LeadershipMonitor:
         probes, loop_delay_s = await measure_routes(self._network, self._node, targets)
         routes = {target: probe.is_reachable for target, probe in probes.items()} | {self._node: True}
         return Fitness(
-            self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter"),
+            self._find_fault(),
             [target for target, is_reachable in routes.items() if is_reachable],
             [target for target, is_reachable in routes.items() if is_reachable is False],
             self._ledger_group.leader,
             {target: probe.duration_s for target, probe in probes.items()},
             loop_delay_s,
         )
+
+    async def check_election(self, _caller: Identity, _request: None) -> bool:
+        """Return whether this node and the peers that it exchanges messages with can elect a leader."""
+        peers = self.group.peers
+        replies = zip(peers, await gather_results(map(self._poll_peer, peers)), strict=True)
+        voters = [
+            peer
+            for peer, fitness in replies
+            if fitness and not fitness.fault and self._node not in fitness.unreachable_nodes
+        ]
+        is_majority = 2 * (len(voters) + 1) > len(peers) + 1
+        return is_majority and not self._find_fault() and self.group.leader not in voters
+
+    def _find_fault(self) -> str | None:
+        return self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter")
 
     async def _find_successor(self, term: int, first_fitness: Fitness) -> str | None:
         """Return the fittest peer whose worst round was better than this node's best."""

@@ -12,6 +12,7 @@ from skyledger.ledger.server import LedgerServer
 from skyledger.net.rpc import Identity, Network
 from skyledger.node.leadership import LeadershipMonitor, register_leadership_handlers
 from skyledger.protocol.deployment import GET_INCARNATION
+from skyledger.protocol.leadership import CHECK_ELECTION
 from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
 from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initialize_group
 from skyledger.registry.compaction import run_compaction
@@ -101,6 +102,7 @@ class RegistryNode:
             for group in (self.registry_group, self.ledger_group)
         ]
         register_leadership_handlers(cluster, network, self._leadership_monitors)
+        network.register_handler(CHECK_ELECTION, self._leadership_monitors[0].check_election)
         network.register_handler(GET_NODE_STATUS, self._get_status)
         network.register_handler(GET_INCARNATION, self._get_incarnation)
 

@@ -39,4 +39,8 @@ PING_REGISTRY: Method[None, None] = Method(
     "leadership.ping", NoneType, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY
 )
 MEASURE_FITNESS = Method("leadership.measure", str, Fitness, _REGISTRY, _REGISTRY, is_cancellable=True)
+# The target replies whether its site's registry lacks a leader, and has a connected majority without faults.
+CHECK_ELECTION: Method[None, bool] = Method(
+    "leadership.check_election", NoneType, bool, remote_roles=_REGISTRY, is_cancellable=True
+)
 TAKE_LEADERSHIP: Method[Handover, None] = Method("leadership.take", Handover, NoneType, _REGISTRY, _REGISTRY)

@@ -90,6 +90,7 @@ class SiteReport(Message, frozen=True):
     degraded_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
     # By drained site: how many of its accepted blocks, and campaigns' documents, this site has not confirmed.
     drain_dependencies: dict[str, int] = msgspec.field(default_factory=dict)
+    ledger_age_s: float = 0.0  # Since the site last had a ledger quorum. Infinite if its leader has had none.
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

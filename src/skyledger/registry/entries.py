@@ -92,6 +92,7 @@ class SilenceObserved(Message, frozen=True, tag="silence"):
     """Lets the next leader continue to count other sites' silence towards `fence_after_s`."""
 
     silent_seconds: dict[str, int]
+    no_quorum_seconds: Annotated[dict[str, int], AddedIn(4)] = {}  # By site that answers without a quorum.
 
 
 class StorageBound(Message, frozen=True, tag="storage"):

@@ -28,6 +28,7 @@ class _Snapshot(StoredArray):
     store_count: Annotated[int, AddedIn(4)] = 0
     store_incarnations: Annotated[dict[str, int], AddedIn(4)] = {}
     storage_generation: Annotated[int, AddedIn(4)] = 0
+    no_quorum_seconds: Annotated[dict[str, int], AddedIn(4)] = {}
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -43,6 +44,7 @@ class RegistryMachine:
         self.audited_tokens: dict[str, int] = {}
         self.is_paused = False  # By the site's own operator, for every campaign.
         self.silent_seconds: dict[str, int] = {}  # By silent site.
+        self.no_quorum_seconds: dict[str, int] = {}  # By site that answers without a ledger quorum.
         self.storage = entries.StorageBound()
         self.storage_generation = 0
         self.store_count = 0  # Of the latest `StoresAdmitted`.
@@ -100,8 +102,8 @@ class RegistryMachine:
                 self.store_count = store_count
             case entries.StoreReplaced(store, incarnation):
                 self.store_incarnations[store] = incarnation
-            case entries.SilenceObserved(silent_seconds):
-                self.silent_seconds = silent_seconds
+            case entries.SilenceObserved(silent_seconds, no_quorum_seconds):
+                self.silent_seconds, self.no_quorum_seconds = silent_seconds, no_quorum_seconds
             case entries.StorageBound():
                 if entry.url != self.storage.url:
                     self.storage_generation = 0
@@ -136,6 +138,7 @@ class RegistryMachine:
             store_count=self.store_count,
             store_incarnations=self.store_incarnations,
             storage_generation=self.storage_generation,
+            no_quorum_seconds=self.no_quorum_seconds,
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -152,6 +155,7 @@ class RegistryMachine:
         self.audited_tokens = state.audited_tokens
         self.is_paused = state.is_paused
         self.silent_seconds = state.silent_seconds
+        self.no_quorum_seconds = state.no_quorum_seconds
         self.storage = state.storage
         self.storage_generation = state.storage_generation
         self.store_count = state.store_count

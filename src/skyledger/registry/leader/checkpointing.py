@@ -93,7 +93,7 @@ class Checkpointer:
                 planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
             scheduler = self._dispatcher.scheduler
             ranks = scheduler.queue.ranks if scheduler and scheduler.campaign is planner.campaign else {}
-            for handoff in planner.start_handoffs(self._peers.list_live_sites(), get_time(), ranks):
+            for handoff in planner.start_handoffs(self._peers.list_connected_sites(), get_time(), ranks):
                 self._context.start_task(self._run_handoff, planner, handoff)
 
     async def _run_handoff(self, planner: CheckpointPlanner, handoff: Handoff) -> None:
@@ -107,7 +107,7 @@ class Checkpointer:
         self._handoff_ended.emit()
 
     async def _request_receipt(self, handoff: Handoff) -> Receipt:
-        while self._peers.is_live(handoff.site):
+        while self._peers.is_connected(handoff.site):
             reply = await self._peers.call_leader(
                 handoff.site, OFFER_BLOCK, handoff.offer, timeout_s=2 * OFFER_HOLD_S
             )

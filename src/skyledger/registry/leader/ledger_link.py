@@ -44,7 +44,12 @@ class LedgerLink:
     @property
     def is_fresh(self) -> bool:
         """Whether the site's copy has every decision that was committed a moment ago."""
-        return get_time() - self._confirmed_at <= self._max_age_s
+        return self.age_s <= self._max_age_s
+
+    @property
+    def age_s(self) -> float:
+        """The time since the site's copy was confirmed. It is infinite until that happens in this term."""
+        return get_time() - self._confirmed_at
 
     @property
     def _max_age_s(self) -> float:

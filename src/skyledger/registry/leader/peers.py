@@ -9,6 +9,8 @@ from skyledger.protocol.sites import GET_REPORTS, AgedReport, SiteReport
 from skyledger.registry.entries import SilenceObserved
 from skyledger.registry.fence_timer import FenceTimer
 from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.elections import ElectionMonitor
+from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline
 from skyledger.system.events import EventSource
@@ -17,26 +19,31 @@ POLL_INTERVAL_S = 0.4
 RETRY_DELAY_S = 0.25
 POLL_TIMEOUT_S = 4.0
 PEER_TIMEOUT_S = 2.0  # A site whose latest report is older gets no offers, blocks or calls.
-MAX_ELECTION_S = 30.0  # Overloaded nodes have needed 11 s to elect a leader (journal/promises.md).
+QUORUM_TIMEOUT_S = 30.0  # If only a site's leader lacks the ledger, it hands over within this time.
 
 
 class Peers:
-    def __init__(self, context: LeaderContext) -> None:
+    def __init__(self, context: LeaderContext, link: LedgerLink) -> None:
         self._context = context
+        self._link = link
+        self._started_at = get_time()
         self._reports = {site: SiteReport(site) for site in context.other_sites}
         logged_s = context.machine.silent_seconds
         self._fence_timers = {site: FenceTimer(logged_s.get(site, 0)) for site in context.other_sites}
+        logged_s = context.machine.no_quorum_seconds
+        self._quorum_timers = {site: FenceTimer(logged_s.get(site, 0)) for site in context.other_sites}
         self._last_report_times = {
             site: get_time() - timer.silent_s for site, timer in self._fence_timers.items()
         }
         self._leaders = {site: context.cluster.list_nodes(site, Role.REGISTRY)[0] for site in self._reports}
         self._answered_at = dict.fromkeys(self._reports, float("-inf"))
-        self._not_leader_times: dict[str, float] = {}  # By node: when it last answered NOT_LEADER.
+        self._elections = {site: ElectionMonitor(context, site) for site in self._reports}
         self.reports_received: EventSource[()] = EventSource()
 
     def start(self) -> None:
         # Polling every node finds a new leader at once, so that a failover is never taken for silence.
         for site in self._reports:
+            self._elections[site].start()
             for node in self._context.cluster.list_nodes(site, Role.REGISTRY):
                 self._context.start_task(self._run_polls, site, node)
         self._context.run_on_events(self._commit_silence, self.reports_received)
@@ -47,6 +54,13 @@ class Peers:
 
     def list_live_sites(self) -> list[str]:
         return list(filter(self.is_live, self._reports))
+
+    def is_connected(self, site: str) -> bool:
+        """Return whether `site` is live and reaches the ledger. One that only answers can still be read."""
+        return self.is_live(site) and not self._lacks_quorum(site)
+
+    def list_connected_sites(self) -> list[str]:
+        return list(filter(self.is_connected, self._reports))
 
     def get_route(self, site: str) -> Route:
         if not self.is_live(site) or get_time() - self._answered_at[site] > POLL_TIMEOUT_S:
@@ -61,16 +75,15 @@ class Peers:
         }
 
     def measure_silence(self) -> dict[str, float]:
-        """Return, by site that is not live, for how long the other two have heard only each other."""
-        return {site: timer.silent_s for site, timer in self._fence_timers.items() if not self.is_live(site)}
-
-    def is_electing(self, site: str) -> bool:
-        """Return whether a majority of the nodes still answer at a site that has recently lost its leader."""
-        now, reported_at = get_time(), self._last_report_times[site]
-        oldest = max(reported_at + PEER_TIMEOUT_S, now - POLL_TIMEOUT_S)
-        nodes = self._context.cluster.list_nodes(site, Role.REGISTRY)
-        answer_count = sum(self._not_leader_times.get(node, oldest) > oldest for node in nodes)
-        return now - reported_at < MAX_ELECTION_S and answer_count > len(nodes) // 2
+        """Return, by site that may be fenced, for how long it has been unheard or without a ledger quorum."""
+        silent_seconds = {}
+        for site, reported_at in self._last_report_times.items():
+            if self.is_live(site):
+                if self._lacks_quorum(site):
+                    silent_seconds[site] = self._quorum_timers[site].silent_s
+            elif not self._elections[site].is_electing(reported_at):
+                silent_seconds[site] = self._fence_timers[site].silent_s
+        return silent_seconds
 
     async def call_leader(
         self, site: str, method: Method[RequestT, ReplyT], request: RequestT, *, timeout_s: float
@@ -101,8 +114,8 @@ class Peers:
         try:
             aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
         except RpcError as error:
-            if error.code == ErrorCode.NOT_LEADER:
-                self._not_leader_times[node] = get_time()
+            if error.code == ErrorCode.NOT_LEADER and not self.is_live(site):
+                self._elections[site].record_not_leader(node)
             raise
         self._leaders[site], self._answered_at[site] = node, get_time()
         for aged in aged_reports:
@@ -111,7 +124,21 @@ class Peers:
                 self._record_report(aged.report, reported_at)
             if subject in self._reports and subject != site:
                 self._fence_timers[subject].record_observation(get_time() - reported_at, get_time())
+        self._update_quorum_timers()
         self.reports_received.emit()
+
+    def _update_quorum_timers(self) -> None:
+        """They pause while this site has no quorum either, because the whole ledger may then be down."""
+        for site in self.list_live_sites():
+            age_s = self._reports[site].ledger_age_s + get_time() - self._last_report_times[site]
+            if self._link.is_fresh:
+                self._quorum_timers[site].record_observation(age_s, get_time())
+            else:
+                self._quorum_timers[site].record_report(age_s)
+
+    def _lacks_quorum(self, site: str) -> bool:
+        """A value from the log may be outdated, so a new leader also waits for `QUORUM_TIMEOUT_S`."""
+        return min(self._quorum_timers[site].silent_s, get_time() - self._started_at) > QUORUM_TIMEOUT_S
 
     async def _commit_silence(self) -> None:
         """Commit one entry per second of silence, until the site can be fenced."""
@@ -119,10 +146,17 @@ class Peers:
         if campaign := machine.latest_campaign:
             max_s = campaign.policy.fence_after_s + 1
             silent_seconds = {
-                site: int(min(value, max_s)) for site, value in self.measure_silence().items() if value
+                site: int(min(timer.silent_s, max_s))
+                for site, timer in self._fence_timers.items()
+                if timer.silent_s and not self.is_live(site)
             }
-            if silent_seconds != machine.silent_seconds:
-                await self._context.commit_entry(SilenceObserved(silent_seconds))
+            no_quorum_seconds = {
+                site: int(min(timer.silent_s, max(max_s, QUORUM_TIMEOUT_S + 1)))
+                for site, timer in self._quorum_timers.items()
+                if timer.silent_s > QUORUM_TIMEOUT_S
+            }
+            if (silent_seconds, no_quorum_seconds) != (machine.silent_seconds, machine.no_quorum_seconds):
+                await self._context.commit_entry(SilenceObserved(silent_seconds, no_quorum_seconds))
 
     def _is_newer(self, report: SiteReport, reported_at: float) -> bool:
         """Versions order only concurrent reports, because a site that is restored reuses its terms."""

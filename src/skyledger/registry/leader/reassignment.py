@@ -44,14 +44,10 @@ class Reassigner:
         self._context.run_on_events(self._review_ownership, *sources, min_interval_s=REVIEW_INTERVAL_S)
 
     async def _review_ownership(self) -> float | None:
-        aged_reports, live_sites = self._reporter.collect_reports(), self._peers.list_live_sites()
+        aged_reports, sites = self._reporter.collect_reports(), self._peers.list_connected_sites()
         event = SitesObserved(
-            reports={site: aged_reports[site].report for site in (self._context.site, *live_sites)},
-            silent_seconds={
-                site: seconds
-                for site, seconds in self._peers.measure_silence().items()
-                if not self._peers.is_electing(site)
-            },
+            reports={site: aged_reports[site].report for site in (self._context.site, *sites)},
+            silent_seconds=self._peers.measure_silence(),
             is_ledger_fresh=self._link.is_fresh,
             scheduler=self._dispatcher.scheduler,
         )

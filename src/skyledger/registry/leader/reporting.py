@@ -15,6 +15,7 @@ from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
@@ -32,6 +33,7 @@ class Reporter:
     def __init__(
         self,
         context: LeaderContext,
+        link: LedgerLink,
         peers: Peers,
         monitor: StoreMonitor,
         auditor: Auditor,
@@ -44,6 +46,7 @@ class Reporter:
         reuser: Reuser,
     ) -> None:
         self._context = context
+        self._link = link
         self._peers = peers
         self._monitor = monitor
         self._auditor = auditor
@@ -100,6 +103,7 @@ class Reporter:
             degraded_blocks=self._auditor.serialize_degraded_blocks(),
             drain_dependencies=self._auditor.count_drain_dependencies(),
             follower_lags=self._node_health.get_follower_lags(),
+            ledger_age_s=self._link.age_s,
         )
         if campaign is None:
             return report

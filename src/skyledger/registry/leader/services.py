@@ -36,7 +36,7 @@ class LeaderServices:
     def __init__(self, context: LeaderContext, ledger_replica: LedgerMachine) -> None:
         self.context = context
         link = LedgerLink(context, ledger_replica)
-        peers = Peers(context)
+        peers = Peers(context, link)
         replicator = BlockReplicator(context, peers)
         self.monitor = StoreMonitor(context)
         repairer = Repairer(context, link, peers, replicator, self.monitor)
@@ -52,6 +52,7 @@ class LeaderServices:
         node_health = NodeHealthMonitor(context, self.monitor, self.dispatcher)
         self.reporter = Reporter(
             context,
+            link,
             peers,
             self.monitor,
             auditor,

@@ -1,11 +1,11 @@
 #!/usr/bin/env python
-"""CO11, CO10, CO17: two connected sites must finish the campaign while the third is cut off in one direction.
+"""CO11, CO10, CO17: two connected sites must finish the campaign while the third one's stores are cut off.
 
-The connections that Northmoor opens to other sites are dropped, as by a failed NAT gateway or an egress
-firewall. Those that other sites open to it still work. With --control, both kinds are dropped.
+The connections between Northmoor's stores and other sites are dropped. Those of its registry still work.
+With --control, both kinds are dropped.
 """
 
-from support import IS_CONTROL, SITES, Cluster, format_status, get_site, log_message, run_check
+from support import IS_CONTROL, SITES, Cluster, format_status, log_message, run_check
 
 FENCE_AFTER_S = 10
 TIMEOUT_S = 120
@@ -31,7 +31,7 @@ def check_completion():
         if IS_CONTROL:
             cluster.proxy.isolate_sites("northmoor")
         else:
-            cluster.proxy.is_blocked = lambda caller, target: get_site(caller) == "northmoor"
+            cluster.proxy.is_blocked = lambda *nodes: any("northmoor-store" in node for node in nodes)
         log_message("northmoor is cut off")
         status = cluster.wait_for_status(lambda status: status["state"] == "complete", TIMEOUT_S)
         log_message(format_status(cluster.get_status("northmoor")))
