@@ -18,6 +18,13 @@ Keeping the passes would have reread a year's 70 GB of manifests 100 times, with
 **Cost.** Publication and verification of a large campaign with raw files as external inputs read its manifests once more. The index alone took 195 CPU-seconds,
 399 MiB of memory and 11.6 GB of `TMPDIR` for 416 million random entries, on a loaded machine. Paths that differ by site double the entries. No whole campaign of that size was run.
 
-**Open**, found by an independent tester (a model) of reuse: `tests/known_bugs/known/path_spelling_hides_changed_external_input.py`.
-If two stages spell one path differently, as with a doubled slash, a replacement between them goes unnoticed at any plan size.
-By reading, `compute_file_key` hashes the path's text. Suggested fix: normalize the path for the key, also for earlier rows.
+## Two spellings of one path
+
+An independent tester (a model) of reuse replaced a flat between the stages, whose paths differed in a doubled slash. The release verified, because the key hashed the path's text.
+
+**Fix.** Keys omit repeated slashes and `.`. Workers also record the resolved path, and the index has an entry for it beside the declared one. Replacing the declared
+path would miss a link that is retargeted, or that resolves differently at each site. Earlier rows get an entry for their normalized path. Hard links and bind mounts remain distinct files.
+
+**Tests.** `test_two_spellings_of_one_path_are_compared` and `test_earlier_key_of_an_unnormalized_path_is_compared`.
+
+**Cost.** One `realpath` for each file of each job. A path with a link adds a manifest column and an index entry.

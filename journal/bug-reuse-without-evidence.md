@@ -25,7 +25,7 @@
 
 | Case | Why |
 | --- | --- |
-| An outdated worker still runs jobs, and decides reuse while it is its site's only one | Digests have no order, so it cannot be told from a second architecture. A run from scratch has the same mixture |
+| A site whose workers are all outdated runs jobs, and decides reuse | Digests have no order, so it cannot be told from a second architecture. A run from scratch has the same mixture |
 | A database, a service, or a URL outside the exposure table | Nothing on a worker shows its state |
 | A path that no text states: computed, relative to the project's root, a directory beside the code, or inside a library or data file | It needs a trace of each job's system calls. An audit hook misses commands and compiled libraries, fanotify needs root, and ptrace slows every call. Assuming such a path would end all reuse |
 | An input that is named like a log or an output; over 10,000 files under a variable that only a library names | Indistinguishable by name from logs and from `CUDA_HOME`, whose coverage would end reuse for ordinary pipelines |
@@ -58,5 +58,4 @@ These stay open, with scripts in `tests/known_bugs/known`. The causes come from 
 
 | Script | Cause | Suggested fix |
 | --- | --- | --- |
-| `outdated_worker_mixes_release.py`: a verified release mixes two library versions, and `problems` is empty at completion | Leases ignore environments | Refuse publication if a stage has several digests at one site, until an operator accepts them |
 | `unrelated_file_prevents_reuse.py`: a rotated `token_file`, or a raw file added to a parameter's directory, reruns all images. 8131c54 reused them | `DataFinder` describes credential files, and drops templates that start with a placeholder | Omit credential references and the paths of declared columns |

@@ -109,3 +109,17 @@ def test_named_file_is_exempt_only_if_it_equals_a_declared_path(installation, te
     digest = installation.measure_stage(stage).digest
     installation.edit_file(FLAT)
     assert (installation.measure_stage(stage).digest != digest) == is_covered
+
+
+def test_final_digits_of_a_digest_depend_only_on_software(installation, monkeypatch):
+    monkeypatch.setenv("FLATS", f"{installation.root}/flats")
+    installation.write_files(
+        build_stage_file("import gains; os.environ['FLATS']") | {"lib/gains/values.py": ""}
+    )
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.write_files({FLAT: "2"})
+    monkeypatch.setenv("FLATS", f"{installation.root}/{FLAT}")
+    data_digest = installation.measure_stage(FUNCTION).digest
+    assert data_digest != digest and data_digest[-16:] == digest[-16:]
+    installation.write_files({"lib/gains/values.py": "GAIN = 2"})
+    assert installation.measure_stage(FUNCTION).digest[-16:] != digest[-16:]

@@ -100,6 +100,32 @@ def test_one_path_at_one_site_is_compared_under_different_lists_of_copies(tmp_pa
     )
 
 
+@pytest.mark.parametrize("spelling", ["/./flat", "link/flat", "link/../data/flat"])
+@pytest.mark.parametrize("has_copies", [False, True])
+def test_two_spellings_of_one_path_are_compared(tmp_path, spelling, has_copies):
+    (directory := tmp_path / "data").mkdir()
+    (directory / "link").symlink_to(directory)
+    path = f"{directory}/{spelling}"
+    check_campaign(
+        tmp_path,
+        lambda _: {
+            "image": {site: f"{path}-{site}" for site in SITES} if has_copies else path,
+            "patch": f"{directory}/flat-{{site}}" if has_copies else f"{directory}/flat",
+        },
+        lambda batch, record: replace_digest(record, batch.stage_name),
+    )
+
+
+def test_earlier_key_of_an_unnormalized_path_is_compared(tmp_path):
+    def rewrite_record(batch, record):
+        key = hashlib.sha256(record.path.encode()).digest()[:16]
+        return replace(replace_digest(record, batch.stage_name), key=key)
+
+    check_campaign(
+        tmp_path, lambda _: {"image": f"{tmp_path}//flat", "patch": f"{tmp_path}/flat"}, rewrite_record
+    )
+
+
 def test_one_path_may_name_different_files_at_two_sites(tmp_path):
     check_campaign(
         tmp_path,

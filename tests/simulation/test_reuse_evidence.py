@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from skyledger.config.cluster import Role
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.release import CandidateSelection
+from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.specs.pipeline import ExternalInputSpec
 from skyledger.system.errors import ReleaseRefusedError
@@ -247,3 +248,24 @@ def test_outdated_copy_blocks_the_release_until_a_successor_corrects_it(tmp_path
         mock.patch("skyledger.release.external_inputs.MAX_PASS_ENTRIES", 8),
     ):
         run_script()
+
+
+@pytest.mark.slow
+@simulate_cluster(**SETTINGS)
+async def test_release_with_an_outdated_workers_results_needs_an_operators_decision(cluster):
+    plan = build_plan(cluster)
+    plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=4))
+    cluster.pipeline.describe_environment = lambda worker, _: worker.partition("-")[0]  # Sites may differ.
+    await run_campaign(cluster, "a", plan)
+    await cluster.publish_release()
+
+    cluster.pipeline.describe_environment = lambda worker, _: worker
+    await run_campaign(cluster, "b", plan, reuse_from="a")
+    with pytest.raises(ReleaseRefusedError, match="2 environments with different software") as refusal:
+        await publish_release(cluster.operators[LYRA])
+    assert refusal.value.is_permanent
+    await publish_release(cluster.operators[LYRA], allows_mixed_software=True)
+
+    cluster.pipeline.describe_environment = lambda *_: "upgraded"
+    await run_campaign(cluster, "c", plan, reuse_from="b")
+    await cluster.publish_release()

@@ -40,6 +40,12 @@ from skyledger.system.errors import InputError
 MAX_PRINTED_PROBLEMS = 50
 PROGRESS_INTERVAL_S = 2.0
 
+MixedSoftwareOption = Annotated[
+    bool,
+    typer.Option(
+        "--allow-mixed-software", help="Accept results that one site computed with different software."
+    ),
+]
 RootDigestOption = Annotated[str | None, typer.Option(help="Expected root digest, in hexadecimal.")]
 
 
@@ -47,12 +53,13 @@ def run_check(
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     campaign: CampaignOption = None,
+    allows_mixed_software: MixedSoftwareOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """List every reason why the release would be refused. Publishes nothing."""
 
     async def check_campaign(client: OperatorClient) -> tuple[Status, CampaignRecords]:
-        name = await check_release(client, campaign)
+        name = await check_release(client, campaign, allows_mixed_software=allows_mixed_software)
         return await client.get_status(name), await client.get_records(name)
 
     status, records = run_as_operator(cluster_path, site, check_campaign)
@@ -89,6 +96,7 @@ def run_publish(
         float | None,
         create_duration_option("--timeout", "Seconds after which --wait ends. Default: never.", min_s=0.1),
     ] = None,
+    allows_mixed_software: MixedSoftwareOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Commit the release to the ledger, or list every reason for refusing it."""
@@ -97,9 +105,11 @@ def run_publish(
 
     async def publish_campaign(client: OperatorClient) -> tuple[str, Release]:
         if wait:
-            return await publish_when_complete(client, campaign, print_diagnostic, timeout_s)
+            return await publish_when_complete(
+                client, campaign, print_diagnostic, timeout_s, allows_mixed_software=allows_mixed_software
+            )
         name = await resolve_release_campaign(client, campaign)
-        return name, await publish_release(client, name)
+        return name, await publish_release(client, name, allows_mixed_software=allows_mixed_software)
 
     name, release = run_as_operator(cluster_path, site, publish_campaign)
     if as_json:

@@ -325,9 +325,11 @@ class OperatorClient:
                 return f"{node} is {result.problem}"
         return f"none of {', '.join(nodes)} answers{cause}"
 
-    async def request_publication(self, campaign: str, *, is_check_only: bool) -> operator.PublishReply:
+    async def request_publication(
+        self, campaign: str, *, is_check_only: bool, allows_mixed_software: bool = False
+    ) -> operator.PublishReply:
         """After an `RpcError` the result is unknown."""
-        request = operator.PublishRequest(campaign, is_check_only, get_operator_name())
+        request = operator.PublishRequest(campaign, is_check_only, get_operator_name(), allows_mixed_software)
         send_request = partial(
             self.call_leader, operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S
         )

@@ -15,6 +15,7 @@ from skyledger.protocol.files import ExternalFile
 
 KEY_DTYPE = np.dtype("V16")
 _PATH_COLUMN = re.compile(r"external_(\w+)_path")
+_REDUNDANT_SEGMENTS = re.compile(r"/(\.?/)+")
 _NO_FILE = ExternalFile("", bytes(32), 0)
 
 
@@ -37,6 +38,10 @@ def build_external_columns(jobs: Sequence[Mapping[str, ExternalFile]]) -> dict[s
             np.array([file.key or b"" for file in files], KEY_DTYPE),
             np.array([file.key is None for file in files]),
         )
+        if any(targets := [file.target or "" for file in files]):
+            columns[f"external_{name}_target"] = encode_strings(
+                np.arange(len(targets)), targets, np.array([not target for target in targets])
+            )
     return columns
 
 
@@ -62,9 +67,15 @@ def read_file_contents(table: pa.Table, jobs: IntArray) -> list[dict[str, Extern
     return files
 
 
+def normalize_path(path: str) -> str:
+    """Remove repeated slashes and ".". The meaning of ".." depends on symbolic links, so it stays."""
+    return _REDUNDANT_SEGMENTS.sub("/", path) if "//" in path or "/./" in path else path
+
+
 def compute_file_key(paths: Iterable[str]) -> bytes:
     """`paths` are those of one file at all sites."""
-    return hashlib.sha256("\0".join(sorted(set(paths))).encode()).digest()[: KEY_DTYPE.itemsize]
+    text = "\0".join(sorted(set(map(normalize_path, paths))))
+    return hashlib.sha256(text.encode()).digest()[: KEY_DTYPE.itemsize]
 
 
 def list_search_columns(columns: Iterable[str], key: str) -> list[str]:

@@ -52,6 +52,8 @@ class ExternalFile(Message, frozen=True):
     signature: Annotated[Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] | None, AddedIn(3)] = None
     # A hash of the file's paths at all sites, which identifies its copies.
     key: Annotated[Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)] | None, AddedIn(3)] = None
+    # `path` without symbolic links or "..", if it has any.
+    target: Annotated[str | None, AddedIn(4)] = None
 
 
 class DroppedRows(Message, frozen=True):

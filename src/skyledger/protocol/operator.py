@@ -221,6 +221,7 @@ class PublishRequest(Message, frozen=True):
     campaign: str
     is_check_only: bool
     operator: str = ""
+    allows_mixed_software: bool = False
 
 
 class PublishReply(Message, frozen=True):

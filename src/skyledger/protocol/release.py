@@ -37,6 +37,17 @@ class BuildRequest(Message, frozen=True):
     records: CampaignRecords
     stale_sites: list[str]
     is_check_only: bool
+    allows_mixed_software: bool = False
+
+
+class EnvironmentUse(NamedTuple):
+    """A site's block has a result with these values in its row."""
+
+    site: str
+    stage: str
+    reused_from: str | None
+    version: str
+    digest: str
 
 
 class SchemaSample(Message, frozen=True):
@@ -145,6 +156,14 @@ FIND_FILE_CONFLICT = Method(
 )
 FIND_CREDENTIALS = Method(
     "release.find_credentials", list[AcceptedBlock], dict[int, str], _BUILDERS, _BUILDERS, is_cancellable=True
+)
+LIST_ENVIRONMENTS = Method(
+    "release.list_environments",
+    list[AcceptedBlock],
+    list[EnvironmentUse],
+    _BUILDERS,
+    _BUILDERS,
+    is_cancellable=True,
 )
 COUNT_PATCH_ROWS = Method(
     "release.count_patch_rows", list[AcceptedBlock], bytes, _BUILDERS, _BUILDERS, is_cancellable=True

@@ -21,6 +21,7 @@ from skyledger.release.collection.model import (
 )
 from skyledger.release.collection.schemas import choose_schema
 from skyledger.release.dropped_rows import check_dropped_rows
+from skyledger.release.environments import check_software
 from skyledger.release.external_inputs import find_stored_conflict
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
@@ -38,6 +39,7 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     try:
         _check_versions(records)
         await _check_external_inputs(stores, request)
+        await check_software(stores, request)
         encoded_plan = await _read_encoded_plan(stores, request)
         await check_sealed_reasons(stores, request, encoded_plan)
         await check_dropped_rows(stores, request, encoded_plan)

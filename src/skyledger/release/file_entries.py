@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,7 +11,7 @@ import xxhash
 from skyledger.config.command import list_placeholders
 from skyledger.formats.columns import convert_to_numpy, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE
-from skyledger.formats.external import KEY_DTYPE, compute_file_key
+from skyledger.formats.external import KEY_DTYPE, compute_file_key, normalize_path
 from skyledger.formats.file_index import ENTRY_DTYPE, FileIndex
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.row_groups import RowGroups
@@ -63,17 +63,33 @@ class ManifestIndexer:
         """Yield each of `names` with the jobs that read it and their entries, once for each kind of key."""
         for name in self._list_names(manifest):
             (digests,) = manifest.read_columns([f"external_{name}_sha256"]).columns
-            jobs = np.flatnonzero(~get_null_mask(digests))
-            key_arrays = [self._read_copy_keys(manifest, name)]
-            # Two inputs or versions may give one site's file different copies.
-            if self.with_local_keys and self._has_copy_paths():
-                key_arrays.append(_compute_local_keys(manifest, name))
-            for keys in key_arrays:
+            for jobs, keys in self._iterate_keys(manifest, name, np.flatnonzero(~get_null_mask(digests))):
                 entries = np.empty(len(jobs), ENTRY_DTYPE)
-                entries["key"], entries["key_suffix"] = keys[jobs].view("<u8").reshape(-1, 2).T
+                entries["key"], entries["key_suffix"] = keys.view("<u8").reshape(-1, 2).T
                 entries["digest"] = convert_to_numpy(digests, DIGEST_DTYPE).view("<u8")[::4][jobs]
                 entries["block"] = manifest.header.block
                 yield name, jobs, entries
+
+    def _iterate_keys(
+        self, manifest: Manifest, name: str, jobs: IntArray
+    ) -> Iterator[tuple[IntArray, Records]]:
+        yield jobs, self._read_copy_keys(manifest, name)[jobs]
+        paths = manifest.read_columns([f"external_{name}_path"])[0].to_pylist()
+        # Earlier builds computed `ExternalFile.key` from the path as it was spelled.
+        aliases = [
+            {job: alias for job in jobs.tolist() if (alias := normalize_path(paths[job])) != paths[job]}
+        ]
+        if (column := f"external_{name}_target") in manifest.file.schema.names:
+            targets = manifest.read_columns([column])[0].to_pylist()
+            aliases.append({job: target for job, target in enumerate(targets) if target})
+        if not self._has_copy_paths():
+            for path_by_job in filter(None, aliases):
+                keys = [compute_file_key([path]) for path in path_by_job.values()]
+                yield np.array(list(path_by_job)), np.array(keys, KEY_DTYPE)
+        elif self.with_local_keys:  # Two inputs or versions may give one site's file different copies.
+            sites = manifest.read_columns(["site"])[0].to_pylist()
+            for path_by_job in filter(None, [{job: paths[job] for job in jobs.tolist()}, *aliases]):
+                yield np.array(list(path_by_job)), _compute_local_keys(sites, path_by_job)
 
     def _list_names(self, manifest: Manifest) -> list[str]:
         return [name for name in self.names if f"external_{name}_path" in manifest.file.schema.names]
@@ -129,10 +145,7 @@ def _find_keyless_jobs(manifest: Manifest, name: str) -> IntArray:
     return np.flatnonzero(is_keyless)
 
 
-def _compute_local_keys(manifest: Manifest, name: str) -> Records:
+def _compute_local_keys(sites: Sequence[str], path_by_job: Mapping[int, str]) -> Records:
     """Return a hash of each job's site and path. One path may name different files at two sites."""
-    sites, paths = manifest.read_columns(["site", f"external_{name}_path"]).to_pydict().values()
-    keys = (
-        xxhash.xxh3_128_digest(f"{site}\0{path}".encode()) for site, path in zip(sites, paths, strict=True)
-    )
+    keys = (xxhash.xxh3_128_digest(f"{sites[job]}\0{path}".encode()) for job, path in path_by_job.items())
     return np.frombuffer(b"".join(keys), KEY_DTYPE)

@@ -17,23 +17,33 @@ async def resolve_release_campaign(client: OperatorClient, campaign: str | None)
         raise ReleaseRefusedError(reasons, is_permanent=False) from error
 
 
-async def check_release(client: OperatorClient, campaign: str | None = None) -> str:
+async def check_release(
+    client: OperatorClient, campaign: str | None = None, *, allows_mixed_software: bool = False
+) -> str:
     """Return the campaign's name, or raise `ReleaseRefusedError` if publication would. Commits nothing."""
     name = await resolve_release_campaign(client, campaign)
-    await _request_release(client, name, is_check_only=True)
+    await _request_release(client, name, is_check_only=True, allows_mixed_software=allows_mixed_software)
     return name
 
 
-async def publish_release(client: OperatorClient, campaign: str | None = None) -> Release:
+async def publish_release(
+    client: OperatorClient, campaign: str | None = None, *, allows_mixed_software: bool = False
+) -> Release:
     """Return the campaign's release, committing it first if there is none. Raises `ReleaseRefusedError`."""
     name = await resolve_release_campaign(client, campaign)
-    release = await _request_release(client, name, is_check_only=False)
+    release = await _request_release(
+        client, name, is_check_only=False, allows_mixed_software=allows_mixed_software
+    )
     assert release is not None
     return release
 
 
-async def _request_release(client: OperatorClient, campaign: str, *, is_check_only: bool) -> Release | None:
-    reply = await client.request_publication(campaign, is_check_only=is_check_only)
+async def _request_release(
+    client: OperatorClient, campaign: str, *, is_check_only: bool, allows_mixed_software: bool
+) -> Release | None:
+    reply = await client.request_publication(
+        campaign, is_check_only=is_check_only, allows_mixed_software=allows_mixed_software
+    )
     if reply.release:  # A release is write-once, so a stale copy of the ledger also proves it.
         return reply.release
     status = await client.get_status(campaign)

@@ -17,11 +17,13 @@ from skyledger.protocol.release import (
     FIND_FILE_CONFLICT,
     INDEX_FILES,
     INDEX_LEAVES,
+    LIST_ENVIRONMENTS,
     VERIFY_SHARD,
     AcceptedBlock,
     AuditRequest,
     AuditResult,
     BuildRequest,
+    EnvironmentUse,
     FileEntries,
     FileQuery,
     LeafIndex,
@@ -29,6 +31,7 @@ from skyledger.protocol.release import (
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
 from skyledger.release.dropped_rows import count_patch_rows
+from skyledger.release.environments import list_environments
 from skyledger.release.external_inputs import collect_entries, find_stored_conflict, index_stored_manifests
 from skyledger.release.leaf_index import index_leaves
 from skyledger.release.reasons import find_sealed_credentials
@@ -53,6 +56,7 @@ class ReleaseService:
         network.register_handler(BUILD_RELEASE, self._build_release)
         network.register_handler(INDEX_LEAVES, self._index_leaves)
         network.register_handler(FIND_CREDENTIALS, self._find_credentials)
+        network.register_handler(LIST_ENVIRONMENTS, self._list_environments)
         network.register_handler(COUNT_PATCH_ROWS, self._count_patch_rows)
         network.register_handler(VERIFY_SHARD, self._verify_shard)
         network.register_handler(INDEX_FILES, self._index_files)
@@ -75,6 +79,12 @@ class ReleaseService:
     async def _find_credentials(self, _caller: Identity, blocks: list[AcceptedBlock]) -> dict[int, str]:
         async with self._task_slots:
             return await find_sealed_credentials(self._stores, blocks)
+
+    async def _list_environments(
+        self, _caller: Identity, blocks: list[AcceptedBlock]
+    ) -> list[EnvironmentUse]:
+        async with self._task_slots:
+            return await list_environments(self._stores, blocks)
 
     async def _count_patch_rows(self, _caller: Identity, blocks: list[AcceptedBlock]) -> bytes:
         async with self._task_slots:

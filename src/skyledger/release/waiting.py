@@ -43,6 +43,8 @@ async def publish_when_complete(
     campaign: str | None,
     report_message: Callable[[str], object],
     timeout_s: float | None = None,
+    *,
+    allows_mixed_software: bool = False,
 ) -> tuple[str, Release]:
     """Return the campaign's name and release. Raise a permanent refusal, or any after `timeout_s`."""
     retries = RetryPolicy(report_message)
@@ -52,7 +54,9 @@ async def publish_when_complete(
             while True:
                 try:
                     await _wait_for_final_state(client, name)
-                    return name, await publish_release(client, name)
+                    return name, await publish_release(
+                        client, name, allows_mixed_software=allows_mixed_software
+                    )
                 except (RpcError, ReleaseRefusedError) as error:
                     await retries.handle_failure("publication", error)
     except TimeoutError:

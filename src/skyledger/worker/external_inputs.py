@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from cachetools import LRUCache
 
-from skyledger.formats.external import compute_file_key
+from skyledger.formats.external import compute_file_key, normalize_path
 from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.external import MissingValueError, get_job_value, list_copy_paths
 from skyledger.plan.arrays import IntArray
@@ -74,14 +74,14 @@ class FileHasher:
         )
 
     def _hash_file(self, path: str, key: bytes | None = None) -> HashedFile:
-        signature = _read_signature(path)
+        signature, target = _read_signature(path), _find_target(path)
         with self._lock:
             entry = self._entries.setdefault((path, signature), _CacheEntry())
         with entry.lock:
             if entry.digest is None:
                 with open(path, "rb") as file:
                     entry.digest = hashlib.file_digest(file, "sha256").digest()
-            record = ExternalFile(path, entry.digest, signature[0], _hash_signature(signature), key)
+            record = ExternalFile(path, entry.digest, signature[0], _hash_signature(signature), key, target)
             return HashedFile(record, signature)
 
 
@@ -148,6 +148,11 @@ def _read_signature(path: str) -> FileVersion:
     if not stat.S_ISREG(status.st_mode):
         raise ValueError(f"{path} is not a regular file")
     return get_file_version(status)
+
+
+def _find_target(path: str) -> str | None:
+    target = os.fsencode(os.path.realpath(path)).decode(errors="backslashreplace")  # Rows store UTF-8.
+    return None if target == normalize_path(path) else target
 
 
 def _hash_signature(signature: FileVersion) -> int:

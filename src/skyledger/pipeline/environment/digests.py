@@ -18,7 +18,7 @@ from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.variables import select_variables
-from skyledger.specs.pipeline import CONTAINER_DIGEST, PipelineSpec
+from skyledger.specs.pipeline import CONTAINER_DIGEST, SOFTWARE_DIGEST_LENGTH, PipelineSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot, read_file_version
 
@@ -37,7 +37,13 @@ _INSPECTION_ERRORS = (OpaqueEnvironmentError, InputError, OSError, RecursionErro
 class Environment:
     """`digest` is empty if the worker cannot tell what the stage uses. Methods block, and are thread-safe."""
 
-    def __init__(self, labels: Iterable[str] = (), groups: Iterable[list[SoftwareFile]] = ()) -> None:
+    def __init__(
+        self,
+        labels: Iterable[str] = (),
+        groups: Iterable[list[SoftwareFile]] = (),
+        data_labels: Iterable[str] = (),
+    ) -> None:
+        """`labels` and `groups` describe software, and `data_labels` variables and undeclared files."""
         self._has_changed = False
         # Installers that share files between environments add hard links, which change the ctime.
         self.snapshot = FileSnapshot(ignores_ctime=True)
@@ -52,7 +58,8 @@ class Environment:
                     self._frequent_paths.append(file.path)
                 if file.name:
                     lines.add(f"{file.name} {file.sha256 or _hash_file(file)}")
-        self.digest = hashlib.sha256(os.fsencode("\0".join(sorted(lines)))).hexdigest() if lines else ""
+        length, all_lines = SOFTWARE_DIGEST_LENGTH, lines.union(data_labels)
+        self.digest = _hash_lines(all_lines)[:-length] + _hash_lines(lines)[-length:] if all_lines else ""
 
     def needs_check(self, max_age_s: float) -> bool:
         """Does not block. All workers of a process, and their completions, share the checks."""
@@ -117,15 +124,13 @@ def _measure_stage(
         names = finder.variable_names | data_finder.variable_names
         variables = select_variables({name for name in names if f"env.{name}" not in stage.unchecked_inputs})
         data_files = data_finder.describe_files(variables, finder.list_paths())
-        labels += chain(
-            finder.labels, (f"${name}={value}" for name, value in variables.items()), *data_files.values()
-        )
+        data_labels = chain((f"${name}={value}" for name, value in variables.items()), *data_files.values())
         software = {
             path: files
             for path, files in finder.groups.items()
             if not (stage.environment and _SYSTEM_SOFTWARE.match(path))
         }
-        environment = Environment(labels, [*groups, *software.values()])
+        environment = Environment([*labels, *finder.labels], [*groups, *software.values()], data_labels)
     except _INSPECTION_ERRORS as error:
         logger.warning("no %s result is reusable: %s", stage_name, error)
         return Environment()
@@ -160,6 +165,10 @@ def _read_declaration(value: str, directory: Path | None) -> tuple[list[str], li
     except OSError as error:
         raise InputError(f"environment = {value!r}: cannot read the lock file: {error}") from error
     return [], [[file]]
+
+
+def _hash_lines(lines: Iterable[str]) -> str:
+    return hashlib.sha256(os.fsencode("\0".join(sorted(lines)))).hexdigest()
 
 
 def _hash_file(file: SoftwareFile) -> str:

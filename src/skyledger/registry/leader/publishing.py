@@ -96,11 +96,11 @@ class Publisher:
         if reasons := [str(item) for item in find_release_problems(campaign.ledger) if item.is_blocking]:
             return PublishReply(reasons, is_permanent=True)
         if request.is_check_only:
-            reply = await self._prepare_release(campaign, is_check_only=True)
+            reply = await self._prepare_release(campaign, request)
             return PublishReply(reply.refusal_reasons, reply.is_permanent)
         reply = PublishReply()
         if campaign.ledger.header.release is None:
-            reply = await self._commit_release(campaign, request.operator)
+            reply = await self._commit_release(campaign, request)
         # A concurrent attempt may have won. With a shorter or longer audit log, it has another root digest.
         release = campaign.ledger.header.release
         return PublishReply(release=release) if release else reply
@@ -128,27 +128,31 @@ class Publisher:
                 AddHolder(campaign.name, [seal.manifest.block for seal in seals])
             )
 
-    async def _commit_release(self, campaign: SiteCampaign, operator: str) -> PublishReply:
-        reply = await self._prepare_release(campaign, is_check_only=False)
+    async def _commit_release(self, campaign: SiteCampaign, request: PublishRequest) -> PublishReply:
+        reply = await self._prepare_release(campaign, request)
         if reply.release is None:
             return reply
-        decision = await self._link.commit_operator_command(Publish(campaign.name, reply.release, operator))
+        decision = await self._link.commit_operator_command(
+            Publish(campaign.name, reply.release, request.operator)
+        )
         if decision.refusal:
             return PublishReply([decision.refusal], is_permanent=campaign.ledger.is_abandoned)
         return reply
 
-    async def _prepare_release(self, campaign: SiteCampaign, *, is_check_only: bool) -> PublishReply:
+    async def _prepare_release(self, campaign: SiteCampaign, request: PublishRequest) -> PublishReply:
         """Derive the release from the ledger's records, and return it if all its files are at two sites."""
         built = PublishReply(release=campaign.ledger.header.release)
         if built.release is None:
             stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
-            request = BuildRequest(collect_records(campaign), stale_sites, is_check_only)
+            build_request = BuildRequest(
+                collect_records(campaign), stale_sites, request.is_check_only, request.allows_mixed_software
+            )
             try:
-                built = await self._context.stores.build_release(request)
+                built = await self._context.stores.build_release(build_request)
             except RpcError as error:
                 built = PublishReply([f"no store at {campaign.site} can build the release: {error}"])
         documents = campaign.ledger.list_documents()
-        if built.release and not is_check_only:
+        if built.release and not request.is_check_only:
             documents += built.release.documents.values()
         found = check_replica_counts(
             campaign, await self._find_files(campaign, list(dict.fromkeys(documents)))

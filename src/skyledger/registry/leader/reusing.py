@@ -21,7 +21,7 @@ from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHel
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.file_checks import FileCheckDispatcher
-from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT
+from skyledger.specs.pipeline import SOFTWARE_DIGEST_LENGTH, UNRECORDED_ENVIRONMENT
 from skyledger.specs.reuse import STAGE_NAMES, StageName
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
@@ -172,7 +172,9 @@ class Reuser:
             not item.startswith(stages["image"].reuse_environments) for item in image_digests
         )
         common_digests = digests if len(digests) == 1 and digests[0] and unaccepted_count <= 1 else []
-        return [*common_digests, *stages[stage].reuse_environments]
+        # The digests of earlier builds have other final digits.
+        prefixes = [digest[:-SOFTWARE_DIGEST_LENGTH] for digest in common_digests]
+        return [*prefixes, *stages[stage].reuse_environments]
 
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures

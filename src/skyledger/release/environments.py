@@ -1,0 +1,98 @@
+"""Refuses a release for which one site ran a stage with different software (R18.1).
+
+Digests have no order, so only an operator can tell an outdated worker from an equivalent one.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from skyledger.formats.columns import decode_strings, get_null_mask
+from skyledger.formats.manifest import Manifest
+from skyledger.formats.reused_rows import REUSED_FROM, factorize_versions
+from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.release import LIST_ENVIRONMENTS, AcceptedBlock, BuildRequest, EnvironmentUse
+from skyledger.release.accepted import list_accepted_blocks, read_manifests
+from skyledger.release.leaf_index import scan_manifests
+from skyledger.specs.pipeline import SOFTWARE_DIGEST_LENGTH
+from skyledger.store.client import StoreClient
+from skyledger.system.errors import ReleaseRefusedError
+
+FIRST_SOFTWARE_DIGEST_VERSION = 4  # A `code_digest_version`.
+MAX_LISTED_DIGESTS = 8
+_COLUMNS = ("environment_digest", "exclusion_reason", "pipeline_version", REUSED_FROM)
+_REMEDY = (
+    "next step: if the software is equivalent, repeat the command with --allow-mixed-software; otherwise "
+    "stop or upgrade the outdated workers, whose logs have the digests, and run `skyledger submit "
+    "--supersede` with a successor that has reuse_from"
+)
+
+
+async def check_software(stores: StoreClient, request: BuildRequest) -> None:
+    """Raises `ReleaseRefusedError`."""
+    records = request.records
+    if request.allows_mixed_software or not (versions := _map_comparable_versions(records)):
+        return
+    replies = await scan_manifests(
+        stores, LIST_ENVIRONMENTS, list_accepted_blocks(records), request.stale_sites
+    )
+    uses = {use for reply in replies for use in reply if (use.reused_from, use.version) in versions}
+    pipelines = records.list_pipelines()
+    # By site, stage and pipeline version: one environment digest for each software digest.
+    groups: defaultdict[tuple[str, str, str], dict[str, str]] = defaultdict(dict)
+    for use in sorted(uses, key=lambda item: item.digest):
+        if not any(use.digest.startswith(item.stages[use.stage].reuse_environments) for item in pipelines):
+            group = groups[use.site, use.stage, versions[use.reused_from, use.version]]
+            group[use.digest[-SOFTWARE_DIGEST_LENGTH:]] = use.digest[:12]
+    if reasons := [
+        f"{site}'s {stage} results of pipeline version {version!r} come from {len(digests)} environments "
+        f"with different software, such as {', '.join(list(digests.values())[:MAX_LISTED_DIGESTS])}"
+        for (site, stage, version), digests in sorted(groups.items())
+        if len(digests) > 1
+    ]:
+        raise ReleaseRefusedError([*reasons, _REMEDY], is_permanent=True)
+
+
+async def list_environments(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[EnvironmentUse]:
+    """A store's part of `check_software`."""
+    manifests = await read_manifests(stores, blocks)
+    return await asyncio.to_thread(lambda: list(dict.fromkeys(_iterate_uses(manifests))))
+
+
+def _map_comparable_versions(records: CampaignRecords) -> dict[tuple[str | None, str], str]:
+    """Return the campaign's pipeline version for each `reused_from` and `pipeline_version` of a row.
+
+    An update may import other libraries, and a reused row does not say which update it matched.
+    """
+    pipelines, reuse = records.list_pipelines(), records.spec.reuse
+    versions: dict[tuple[str | None, str], str] = {
+        (None, item.version): item.version
+        for item in pipelines
+        if item.code_digest_version >= FIRST_SOFTWARE_DIGEST_VERSION
+    }
+    for origin in reuse.origins if reuse and len(pipelines) == 1 else ():
+        if origin.pipeline.code_digest_version >= FIRST_SOFTWARE_DIGEST_VERSION:
+            versions[origin.campaign, origin.pipeline.version] = pipelines[0].version
+    return versions
+
+
+def _iterate_uses(manifests: Iterable[bytes]) -> Iterator[EnvironmentUse]:
+    for contents in manifests:
+        manifest = Manifest(contents)
+        if "environment_digest" not in (names := manifest.file.schema.names):
+            continue
+        file = pq.ParquetFile(pa.BufferReader(contents), read_dictionary=_COLUMNS, pre_buffer=False)
+        table = file.read(_COLUMNS, use_threads=False)
+        pairs, pair_codes = factorize_versions(table)
+        digests, digest_codes = decode_strings(table["environment_digest"])
+        is_result = get_null_mask(table["exclusion_reason"]) & (digest_codes < len(digests))
+        stage = "image" if "detector" in names else "patch"
+        for code in np.unique((pair_codes * len(digests) + digest_codes)[is_result]).tolist():
+            pair_code, digest_code = divmod(code, len(digests))
+            reused_from, version = pairs[pair_code]
+            if len(digest := digests[digest_code]) > SOFTWARE_DIGEST_LENGTH:  # Not "changed".
+                yield EnvironmentUse(manifest.header.site, stage, reused_from, version, digest)
