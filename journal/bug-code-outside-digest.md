@@ -15,12 +15,13 @@
 
 All but the last row are code digest version 4. Stored digests keep their rules.
 
-**What cannot be closed.** A command is not watched as it runs, so a script whose whole name comes from data stays uncovered. The same holds for
-what a function's subprocess loads, and for data files. Three ways to watch a command were considered:
+**What cannot be closed.** A command is not watched as it runs, so a script stays uncovered if its whole name is known only at the site, as from an
+environment variable or an external input. The same holds for what a function's subprocess loads, and for data files. These ways to watch a command were considered:
 
 - A view of only the covered files. bash continues after a failed `source`, which would give another silent wrong result, and Python resolves links out of the view.
 - inotify does not say who opened a file, so a backup or `grep` would fail jobs.
 - fanotify needs root, and ptrace slows every system call and excludes debuggers.
+- A seccomp listener needs `no_new_privs`, which breaks setuid container runtimes.
 
 **Wrong guesses.** A first version took every formatted string for a pattern, so `f"{a}_{b}"` would have covered most scripts.
 Raising `ImportError` in the hook would let `except ImportError` pick a default, so the worker ends the child instead.
@@ -31,8 +32,13 @@ Raising `ImportError` in the hook would let `except ImportError` pick a default,
 Sites need every script that a pattern matches. A function's child runs a hook for each audit event. An editor's swap file
 in a wholly covered directory discards the running attempts.
 
-**Third round.** An independent tester (a model) of 6faf6ea found three bugs, which are open because time ran out. Their scripts are in `tests/known_bugs/workers`.
+**Third round.** An independent tester (a model) of 6faf6ea found the first three of these. The tests above and `tests/pipeline/test_stage_coverage.py` cover all four.
 
-- `digest_omits_conditionally_written_script.py`: `mask_generated_paths` ignores control flow. It should mask only computed file names.
-- `wrapped_unpickler_reuses_stale_patches.py`: `_can_unpickle_inputs` should read all covered files of the patch stage.
-- `library_beside_linked_module_fails_jobs.py`: `_list_exempt_paths` should exempt the other packages of a link target's directory on `sys.path`.
+| Showed as | Cause | Fix |
+| --- | --- | --- |
+| A sourced script that another branch writes was not covered | `mask_generated_paths` ignored control flow | A path is masked only from its write to the end of that block |
+| Stale reuse if a wrapper runs the unpickler | Only the command's own Python files were searched | All the stage's scripts and its arguments are |
+| A library beside a linked module's target failed jobs | That directory was checked as a whole | If it is on `sys.path`, its other modules and packages are libraries |
+| A script whose whole name comes from data was not covered | Only code was searched for names | `submit` also searches parameters and covered text files. A row's value is checked before the command starts |
+
+A script that a shared parameter or settings file merely mentions is now covered too, so sites need it, and a change to it reruns the stage.

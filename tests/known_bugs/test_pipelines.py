@@ -27,9 +27,11 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(instal
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="3.6: code_digest omits a script that data names"
+    raises=AssertionError, strict=True, reason="3.6: code_digest omits a script that a variable names"
 )
-def test_changed_script_whose_name_comes_from_data_gives_no_result(install_function, tmp_path):
+def test_changed_script_whose_name_comes_from_the_site_gives_no_result(
+    install_function, tmp_path, monkeypatch
+):
     async def run_job():
         async with site.start_worker(1):
             site.grant_lease(IMAGE_BLOCK, [0])
@@ -40,11 +42,9 @@ def test_changed_script_whose_name_comes_from_data_gives_no_result(install_funct
     script = tmp_path / "steps/calibrate.sh"
     script.parent.mkdir()
     script.write_text("printf 'submitted code' > image")
-    (tmp_path / "step.txt").write_text(str(script))
-    (tmp_path / "stage.sh").write_text('xargs sh < "$1"; touch mask')
-    site = install_function(
-        "pass", function=None, command=("sh", "{pipeline}/stage.sh", "{pipeline}/step.txt")
-    )
+    monkeypatch.setenv("STEP", str(script))
+    (tmp_path / "stage.sh").write_text('sh "$STEP"; touch mask')
+    site = install_function("pass", function=None, command=("sh", "{pipeline}/stage.sh"))
     script.write_text("printf 'changed code' > image")
     uvloop.run(run_job())
     assert read_reported_packs(site) == b""

@@ -104,6 +104,22 @@ def list_covered_names(spec, directory):
         (SHELL, "NAME=$2.sh; echo > $NAME; cd $HERE; . $NAME", {"bin/band_r.sh"}),
         (SHELL, "cp $HERE/$2.sh \\\n  job; sh job", {"bin/band_r.sh"}),
         (SHELL, "echo > $(mktemp); . $(dirname $0)/r.conf", {"bin/r.conf"}),
+        (SHELL, "if a; then echo > $HERE/r.conf; exit; fi; . $HERE/r.conf", {"bin/r.conf"}),
+        (SHELL, "if a; then echo > $HERE/$2.sh; else . $HERE/$2.sh; fi", {"bin/band_r.sh"}),
+        (SHELL, "if a; then :; elif b; then echo > $HERE/$2.sh; fi; . $HERE/$2.sh", {"bin/band_r.sh"}),
+        (SHELL, "case $1 in a) echo > $HERE/$2.sh;; b) . $HERE/$2.sh;; esac", {"bin/band_r.sh"}),
+        (SHELL, "F=$HERE/r.conf; configure() { echo > $F; }; . $F", {"bin/r.conf"}),
+        (SHELL, "function configure {\n echo > $HERE/r.conf\n}\n. $HERE/r.conf", {"bin/r.conf"}),
+        (SHELL, "a &&\n b 2>&1 > $HERE/r.conf\n. $HERE/r.conf", {"bin/r.conf"}),
+        (SHELL, "for a in $@; do echo > $HERE/r.conf; done; . $HERE/r.conf", {"bin/r.conf"}),
+        (SHELL, ". $HERE/r.conf; echo > $HERE/r.conf", {"bin/r.conf"}),
+        (SHELL, "if a; then echo > $2.sh; if b; then :; fi; sh $2.sh; fi", set()),
+        (SHELL, "a && echo > $2.sh && sh $2.sh", set()),
+        (SHELL | {"parameters": {"steps": [{"run": "band_r.sh -v"}]}}, '"$HERE/$1"', {"bin/band_r.sh"}),
+        (SHELL | {"parameters": {"step": "./lib/common.sh"}}, 'sh "$1"', COMMON),
+        (SHELL | {"parameters": {"step": "nested.sh"}}, 'cd $ROOT/lib; sh "$1"', {"lib/nested.sh"}),
+        (SHELL | {"parameters": {"table": "exposures.csv", "glob": "*.py", "name": "lib"}}, "", set()),
+        (FUNCTION | {"parameters": {"step": "band_r.py"}}, "", set()),
         (SHELL, "PYTHONPATH=$ROOT/lib python -m reducer", REDUCER),
         (SHELL, "cd $ROOT/lib; $PYTHON -um reducer", REDUCER),
         (SHELL, "python $ROOT/lib/reducer", REDUCER),
@@ -117,6 +133,23 @@ def list_covered_names(spec, directory):
 )
 def test_digest_covers_exactly_the_code_that_a_stage_can_load(tmp_path, keys, source, expected):
     assert list_covered_names(pin_stage(tmp_path, keys, source), tmp_path) == expected
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ("{directory}/lib/common.sh", COMMON),
+        ("{directory}/link/lib/common.sh", COMMON),
+        ('{{"steps": ["lib/*.sh", "band_r.sh"]}}', {*COMMON, "bin/band_r.sh"}),
+        ("gain = 2e5  # From band_r.py", set()),
+        ("\0band_r.py", set()),
+    ],
+)
+def test_digest_covers_the_scripts_that_settings_name(tmp_path, settings, expected):
+    (tmp_path / "link").symlink_to(".")
+    (tmp_path / "steps.txt").write_text(settings.format(directory=tmp_path))
+    spec = pin_stage(tmp_path, SHELL | {"files": ("steps.txt",)}, 'xargs sh < "$1"')
+    assert list_covered_names(spec, tmp_path) == expected
 
 
 def test_digest_version_3_keeps_its_rules(tmp_path):

@@ -12,6 +12,7 @@ IMAGE_FUNCTION = StageSpec(("image",), function="covered_images:run")
 PATCH_FUNCTION = StageSpec(("coadd",), function="covered_patches:run")
 IMAGE_COMMAND = StageSpec(("image",), command=("{python}", "{pipeline}/covered_images.py"))
 PATCH_COMMAND = StageSpec(("coadd",), command=("{python}", "{pipeline}/covered_patches.py"))
+PATCH_WRAPPER = StageSpec(("coadd",), command=("./stack.sh",))
 
 
 def write_files(directory, sources):
@@ -103,3 +104,30 @@ def test_library_that_is_installed_beside_the_package_is_exempt(tmp_path, monkey
     assert not find_uncovered_file(pipeline, "image", tmp_path / "lib/library/core.py")
     assert not find_uncovered_file(pipeline, "image", tmp_path / "lib/single.py")
     assert find_uncovered_file(pipeline, "image", tmp_path / "lib/covered_images/run.sh")
+
+
+@pytest.mark.parametrize(
+    ("patch", "sources"),
+    [
+        (PATCH_WRAPPER, {"stack.sh": "python $HERE/stack.py", "stack.py": "import pickle"}),
+        (PATCH_WRAPPER, {"stack.sh": "python $HERE/stack.py", "stack.py": "import a", "a.py": "import dill"}),
+        (PATCH_WRAPPER, {"stack.sh": "python <<EOF\nimport pickle\nEOF"}),
+        (PATCH_FUNCTION, {"covered_patches.py": "run([HERE / 'stack.py'])", "stack.py": "import pickle"}),
+        (StageSpec(("coadd",), command=("{python}", "-c", "import pickle")), {}),
+    ],
+)
+def test_indirect_unpickler_covers_the_image_modules(tmp_path, patch, sources):
+    write_files(tmp_path, {"covered_images.py": "import model", "model.py": ""} | sources)
+    spec = load_pipeline(tmp_path, patch=patch).spec
+    (tmp_path / "model.py").write_text("GAIN = 2")
+    assert load_pipeline(tmp_path, patch=patch).spec.patch != spec.patch
+
+
+def test_library_beside_the_target_of_a_linked_module_is_exempt(tmp_path, monkeypatch):
+    names = ["images_v2.py", "fitslib/__init__.py", "fitslib/codec.py", "single.py", "run.sh", "steps/a.py"]
+    write_files(library := tmp_path / "library", dict.fromkeys(names, ""))
+    write_files(directory := tmp_path / "pipeline", {"covered_patches.py": ""})
+    (directory / "covered_images.py").symlink_to(library / "images_v2.py")
+    monkeypatch.syspath_prepend(library)
+    pipeline = load_pipeline(directory)
+    assert [name for name in names if find_uncovered_file(pipeline, "image", library / name)] == names[-2:]

@@ -1,12 +1,16 @@
 """A function that loads code of the pipeline's directory outside its digest fails, and names the file."""
 
 import tempfile
+from dataclasses import replace
 
 import pytest
 import uvloop
 
+from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig
+from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
+from skyledger.plan.builder import build_plan
 from skyledger.registry.failures import names_infrastructure_fault
-from tests.worker.site import wait_until
+from tests.worker.site import FakeSite, wait_until
 from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
 
 HEADER = "import contextlib; NAME = 'r_dnab'[::-1]"  # Parsing cannot find this name.
@@ -49,3 +53,22 @@ def test_job_loads_declared_code_and_its_own_scripts(install_function, tmp_path,
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     body = "__import__(NAME); pathlib.Path('own.sh').touch(); subprocess.run(['sh', 'own.sh'], check=True)"
     assert_jobs_succeed(install_function(body, header=HEADER, files=("band_r.py",)), 1)
+
+
+@pytest.mark.parametrize("argument", ["{row.step}", "{job_file}"])
+@pytest.mark.parametrize("files", [(), ("band_r.py",)])
+def test_script_that_a_row_names_must_be_declared(install_function, tmp_path, argument, files):
+    keys = {"function": None, "command": ("sh", "-c", "touch image mask", argument), "files": files}
+    pipeline = install_function("pass", **keys).pipeline
+    (tmp_path / "table.csv").write_text("id,ra,dec,step\n9,10,10,band_r.py\n")
+    config = CampaignConfig(
+        "test",
+        ExposuresConfig(str(tmp_path / "table.csv")),
+        PipelineConfig(synthetic=SyntheticPipeline()),
+        CameraConfig(detector_size_deg=(0.001, 0.001)),
+    )
+    run_jobs(site := FakeSite(replace(build_plan(config), pipeline=pipeline), tmp_path), 1)
+    if files:
+        assert site.list_done_jobs() == [0]
+    else:
+        assert MESSAGE.replace("loads", "row names") in site.get_failure_messages()[0]

@@ -1,10 +1,10 @@
-"""Detects that a running function loads code of the pipeline's directory that its digest does not cover."""
+"""Detects that a job loads code of the pipeline's directory that its digest does not cover."""
 
 import contextlib
 import os
 import re
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
@@ -29,10 +29,21 @@ class StageCoverage:
     directories: dict[str, str]
     real_paths: frozenset[str]  # The files that the stage's digests cover.
     exempt_prefixes: tuple[str, ...]  # The subdirectories that hold libraries, programs or jobs' own files.
+    script_directories: frozenset[str] = frozenset()  # A command may append a row's value to these.
 
     def find_uncovered_file(self, event: str, arguments: tuple[Any, ...]) -> str | None:
         """Return the script that one of the `LOADING_EVENTS` loads, by its name for `files`."""
-        for name in _list_names(event, arguments):
+        return self._find_uncovered_path(_list_names(event, arguments))
+
+    def find_named_script(self, text: str) -> str | None:
+        """Return the uncovered script that `text`, a value in a command's input, names."""
+        words = {text, *_SHELL_DELIMITER.split(text)}
+        return self._find_uncovered_path(
+            os.path.join(directory, word) for directory in self.script_directories for word in words
+        )
+
+    def _find_uncovered_path(self, names: Iterable[str]) -> str | None:
+        for name in names:
             with contextlib.suppress(OSError, ValueError, InputError):  # The job cannot load it either.
                 path = os.path.abspath(name)
                 for directory, directory_name in self.directories.items():
@@ -49,17 +60,22 @@ class StageCoverage:
 def build_coverages(
     spec: PipelineSpec, code: InstalledCode, directory: Path | None
 ) -> dict[str, StageCoverage]:
-    """Return the coverage of each function by its stage's name, from code digest version 4 on."""
+    """Return the coverage of each stage by its name, from code digest version 4 on."""
     if directory is None or spec.code_digest_version < 4:
         return {}
     verified_paths, coverages = set(map(os.path.realpath, code.files.values())), {}
     for name, stage in spec.stages.items():
-        if stage.command is None and stage.module_name != SYNTHETIC_MODULE:
+        if stage.command or stage.module_name != SYNTHETIC_MODULE:
             modules, declared_paths = find_stage_files(spec, name, directory)
             paths = frozenset(map(os.path.realpath, modules + declared_paths))
             directories = _find_checked_directories(modules, directory)
             prefixes = tuple(f"{path}/" for path in _list_exempt_paths(modules, verified_paths, directories))
-            coverages[name] = StageCoverage(directories, paths & verified_paths, prefixes)
+            parents = {
+                path.parent for path in modules + declared_paths if is_pipeline_script(path, directory)
+            }
+            coverages[name] = StageCoverage(
+                directories, paths & verified_paths, prefixes, frozenset(map(str, parents | {directory}))
+            )
     return coverages
 
 
@@ -81,13 +97,20 @@ def _find_checked_directories(modules: list[Path], directory: Path) -> dict[str,
 
 
 def _list_exempt_paths(
-    modules: list[Path], verified_paths: set[str], directories: Collection[str]
+    modules: list[Path], verified_paths: set[str], directories: Mapping[str, str]
 ) -> Iterator[Path]:
     """Yield the libraries and the directories of programs under `directories`."""
     names = [*sys.path, *os.get_exec_path(read_job_variables()), str(Path(__file__).parents[1])]
     roots = {*map(os.path.abspath, names), *map(os.path.realpath, names)}
     parents = {parent for path in modules for parent in (*path.parents, *path.resolve().parents)}
     prefixes = tuple(f"{directory}/" for directory in directories)
+    for name in set(map(os.path.realpath, sys.path)):
+        if os.path.isabs(directories.get(name, "")):  # A linked module's target is beside other libraries.
+            yield from (
+                path
+                for path in Path(name).iterdir()
+                if path not in parents and (path.suffix == ".py" or os.path.isfile(path / "__init__.py"))
+            )
     for root in (Path(name) for name in roots if name.startswith(prefixes)):
         if root not in parents:
             yield root

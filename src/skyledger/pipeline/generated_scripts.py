@@ -4,58 +4,96 @@ These rules are part of code digest version 4, so a change to them needs another
 """
 
 import re
+from itertools import pairwise
 from pathlib import Path
 
-_SHELL_SHEBANG = re.compile(r"#!.*sh\b")
-_TOKEN = re.compile(r"""(?s)#[^\n]*|(?:\\.|"(?:\\.|[^"\\])*"|'[^']*'|[^\s;&|<>()"'\\])+|[<>]+|[;&|()\n]""")
+_SHELL_SHEBANG = re.compile(r"#!.*(?<!c)sh\b")
+_TOKEN = re.compile(
+    r"""(?s)#[^\n]*|(?:\\.|"(?:\\.|[^"\\])*"|'[^']*'|[^\s;&|<>()"'\\])+|&?[<>]+&?|&&|\|\||;;|[;&|()\n]"""
+)
 _DIRECTORY_CHANGE = re.compile(r"\b(?:cd|pushd|popd)\b")
 _COMPUTED_PATH = re.compile(r"[^(`]*\$[\w{][^(`]*")  # A substituted command may run a script.
 _ASSIGNMENT = re.compile(r"(\w+)=[^(`]*")
-_COMMAND_SEPARATORS = frozenset(";&|()\n")
+_COMMAND_SEPARATORS = frozenset({*";&|()\n", "&&", "||", ";;"})
+_BLOCK_ENDS = {"then": "fi", "do": "done", "case": "esac", "{": "}", "(": ")"}
+_LIST_END = ";"  # Ends the conditional part of `a && b` and `a || b`.
+
+
+class _WrittenPaths:
+    """The paths that every execution has overwritten by the current token."""
+
+    def __init__(self) -> None:
+        self._blocks: list[tuple[str, set[str]]] = [("", set())]  # The end token and the paths of each.
+
+    def __contains__(self, path: str) -> bool:
+        return any(path in paths for _, paths in self._blocks)
+
+    def add_paths(self, paths: list[str]) -> None:
+        self._blocks[-1][1].update(paths)
+
+    def clear(self) -> None:
+        for _, paths in self._blocks:
+            paths.clear()
+
+    def apply_control_token(self, token: str) -> None:
+        if token in (";", "&", "\n", ";;", "||", *_BLOCK_ENDS.values()):
+            while self._blocks[-1][0] == _LIST_END:
+                self._blocks.pop()
+        if token in ("else", ";;"):
+            self._blocks[-1][1].clear()
+        elif token == self._blocks[-1][0] or (token == "elif" and self._blocks[-1][0] == "fi"):
+            self._blocks.pop()
+        elif token in _BLOCK_ENDS or token in ("&&", "||"):
+            self._blocks.append((_BLOCK_ENDS.get(token, _LIST_END), set()))
 
 
 def is_shell_script(path: Path, text: str) -> bool:
-    return path.suffix.endswith("sh") or bool(_SHELL_SHEBANG.match(text))
+    """Only the Bourne shell's syntax is parsed, so C shells are omitted."""
+    return path.suffix in (".sh", ".bash", ".zsh", ".ksh") or bool(_SHELL_SHEBANG.match(text))
 
 
 def mask_generated_paths(text: str) -> str:
-    """Replace each computed path that the script overwrites with `*`, which names no script."""
-    # A relative path names another file after a change of the working directory.
-    starts = [token.start() for token in _TOKEN.finditer(text) if _DIRECTORY_CHANGE.search(token[0])]
-    ranges = zip([0, *starts], [*starts, len(text)], strict=True)
-    return "".join(_mask_section(text[start:end], text[end:]) for start, end in ranges)
-
-
-def _mask_section(text: str, later_text: str) -> str:
+    """Replace each computed path that the script must have overwritten with `*`, which names no script."""
     tokens = _TOKEN.findall(text)
-    words = set(map(_normalize_token, tokens))
-    paths = {path for path in _list_overwritten_paths(tokens) if _COMPUTED_PATH.fullmatch(path)}
-    for word in words:
-        if (match := _ASSIGNMENT.fullmatch(word)) and (variable := f"${match[1]}") in paths:
+    words = list(map(_normalize_token, tokens))
+    indexes = _find_generated_tokens(tokens, words)
+    masked_words = {words[index] for index in indexes}
+    for index, word in enumerate(words):
+        if (match := _ASSIGNMENT.fullmatch(word)) and f"${match[1]}" in masked_words:
             # The value may also name another file, as in `$HERE/$NAME` or with a second assignment.
             use = re.compile(rf"\${{?{match[1]}\b|^{match[1]}=")
-            if set(filter(use.search, words)) == {word, variable} and not use.search(later_text):
-                paths.add(word)
-    return _TOKEN.sub(lambda token: "*" if _normalize_token(token[0]) in paths else token[0], text)
+            uses = {other for other, item in enumerate(words) if use.search(item)} - {index}
+            if uses <= indexes and {words[other] for other in uses} == {f"${match[1]}"}:
+                indexes.add(index)
+    replacements = ("*" if index in indexes else token for index, token in enumerate(tokens))
+    return _TOKEN.sub(lambda _: next(replacements), text)
 
 
-def _list_overwritten_paths(tokens: list[str]) -> set[str]:
-    """Omit a path that the script tests, since it may write only a default for a missing file."""
-    written_paths: set[str] = set()
-    tested_paths: set[str] = set()
-    command: list[str] = []
-    for token in [*tokens, "\n"]:
-        if token not in _COMMAND_SEPARATORS and not token.startswith("#"):
-            if command[-1:] in ([">"], ["tee"]):
-                written_paths.add(_normalize_token(token))
-            command.append(token)
+def _find_generated_tokens(tokens: list[str], words: list[str]) -> set[int]:
+    """Return the indexes of the paths that a command overwrites, and of their later uses in its block."""
+    indexes: set[int] = set()
+    written_paths, command, is_continued = _WrittenPaths(), list[int](), False
+    for index, token in enumerate([*tokens, "\n"]):
+        if token.startswith("#") or (is_continued and token == "\n"):
             continue
-        if command[:1] in (["cp"], ["mv"]):
-            written_paths.add(_normalize_token(command[-1]))
-        if not {"[", "[[", "test"}.isdisjoint(command):
-            tested_paths.update(map(_normalize_token, command))
-        command = []
-    return written_paths - tested_paths
+        is_continued = token in ("&&", "||", "|")
+        is_keyword = not command and token in (*_BLOCK_ENDS, *_BLOCK_ENDS.values(), "else", "elif")
+        if token in _COMMAND_SEPARATORS or is_keyword or token == "{":  # As in `function NAME {`.
+            targets = [after for before, after in pairwise(command) if tokens[before] in (">", "&>", "tee")]
+            if command and tokens[command[0]] in ("cp", "mv"):
+                targets.append(command[-1])
+            targets = [target for target in targets if _COMPUTED_PATH.fullmatch(words[target])]
+            indexes.update(targets)
+            written_paths.add_paths([words[target] for target in targets])
+            written_paths.apply_control_token(token)
+            command = []
+            continue
+        command.append(index)
+        if _DIRECTORY_CHANGE.search(token):  # A relative path then names another file.
+            written_paths.clear()
+        elif words[index] in written_paths:
+            indexes.add(index)
+    return indexes
 
 
 def _normalize_token(token: str) -> str:

@@ -79,8 +79,8 @@ def is_python_script(path: Path) -> bool:
     return path.suffix == ".py" or (first_line.startswith(b"#!") and b"python" in first_line)
 
 
-def can_unpickle(path: Path) -> bool:
-    return path.is_file() and is_python_script(path) and bool(_UNPICKLER.search(read_source(path)))
+def can_unpickle(source: bytes) -> bool:
+    return bool(_UNPICKLER.search(source))
 
 
 def find_script_imports(script: Path, digest_version: int) -> list[Path]:

@@ -5,9 +5,11 @@ These rules are part of code digest version 4, so a change to them needs another
 
 import ast
 import glob
+import os
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from skyledger.pipeline import imports
@@ -17,6 +19,7 @@ MAX_SCRIPT_BYTES = 1 << 20
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".zsh", ".ksh", ".csh", ".tcsh", ".pl", ".R", ".jl", ".awk")
 _INSTALLATION_MARKERS = ("pyvenv.cfg", "conda-meta")
 _WORD = re.compile(r"[\w./+@*-]{1,255}")
+_LETTER = re.compile(r"[^\W\deE]")  # A number may have an exponent.
 _COMMENT = re.compile(r"(?:^|\s)#.*", re.MULTILINE)
 _EXPANSION = re.compile(r"\$\([^()]*\)|`[^`]*`|\$\{(?!\w+\})[^{}]*\}")  # The innermost, if they are nested.
 _DEFAULT_VALUE = re.compile(r"\$\{\w+:?[-=]((?:[^{}]|\{\w+\})*)\}")
@@ -36,9 +39,11 @@ MAX_VARIABLE_DEPTH = 3
 
 def is_pipeline_script(path: Path, directory: Path) -> bool:
     """Return whether `path` is interpreted code of the pipeline. Sites compile their own binaries."""
-    if path.suffix not in ("", *_SCRIPT_SUFFIXES) or not _is_pipeline_file(path, directory):
-        return False
-    return bool(path.suffix) or imports.read_source(path, 2) == b"#!"
+    return path.suffix in ("", *_SCRIPT_SUFFIXES) and _is_pipeline_file(path, directory) and is_script(path)
+
+
+def is_script(path: Path) -> bool:
+    return path.suffix in _SCRIPT_SUFFIXES if path.suffix else imports.read_source(path, 2) == b"#!"
 
 
 def _is_pipeline_file(path: Path, directory: Path) -> bool:
@@ -63,8 +68,9 @@ class ScriptFinder:
         """The imports of `function_modules` are also checked while a job runs, so fewer are assumed."""
         self._function_modules = function_modules
         self.paths: set[Path] = set()
-        self._directory = directory
+        self._directory, self._real_directory = directory, os.path.realpath(directory)
         self._module_patterns: set[str] = set()
+        self._named_directories = {directory}  # Those to which code may append a name from data.
         self._module_roots: set[Path] = set()  # The directories that code may add to Python's search path.
 
     def add_file(self, path: Path) -> None:
@@ -111,14 +117,41 @@ class ScriptFinder:
         self._add_main_files(words, parent)
         self._extend_search_path(_list_main_modules(text).union(_IMPORTED_MODULE.findall(text)), directories)
 
+    def add_data(self, texts: Iterable[str], paths: Iterable[Path]) -> None:
+        """Add the scripts that `texts` or the settings files `paths` name. Call it after adding the code."""
+        paths = list(paths)
+        words = set[str]().union(*map(_list_data_words, chain(texts, map(_read_settings, paths))))
+        words = {self._remove_directory(word) for word in words}
+        self._named_directories.update(path.parent for path in paths)
+        searched: set[Path] = set()
+        while directories := self._named_directories - searched:  # An added script may name further ones.
+            searched |= directories
+            for directory in directories:
+                # A table has too many words for a call of `glob` each.
+                names = set(glob.glob("*", root_dir=directory))
+                for word in words:
+                    if word.lstrip("./").partition("/")[0] in names:
+                        for path in _match_word(word, [directory]):
+                            if is_pipeline_script(path, self._directory):
+                                self.add_file(path)
+
+    def _remove_directory(self, word: str) -> str:
+        """Make an absolute path under the pipeline's directory relative, also through a link to it."""
+        if word.startswith("/") and Path(word).suffix in ("", *_SCRIPT_SUFFIXES):
+            for parent in Path(word).parents:
+                if os.path.realpath(parent) == self._real_directory:
+                    return str(Path(word).relative_to(parent))
+        return word
+
     def _add_words(self, words: set[str], sourced_words: set[str], parent: Path, text: str) -> set[Path]:
         """Return the directories that `text` may add to Python's search path."""
         directories = self._list_directories(words, parent)
+        self._named_directories |= directories
         for word in sourced_words.union(filter(_SCRIPT_WORD.fullmatch, words)):
             is_named = bool(word.rpartition("/")[2].strip("*"))
             is_any_script = word in sourced_words and "/" in word and not word.strip("*/.")  # `. $HERE/$1`
             is_code = _is_pipeline_file if is_named and word in sourced_words else is_pipeline_script
-            for path in _match_word("*.*sh" if is_any_script else word, directories):
+            for path in _match_word("*.*sh" if is_any_script else self._remove_directory(word), directories):
                 if is_code(path, self._directory):
                     self.add_file(path)
         return directories if _CHANGES_SEARCH_PATH.search(text) else set()
@@ -173,6 +206,17 @@ def _match_word(word: str, directories: Collection[Path]) -> Iterator[Path]:
         if parts[index] and ".." not in parts[index:]:
             for directory in directories:
                 yield from map(directory.joinpath, glob.glob("/".join(parts[index:]), root_dir=directory))
+
+
+def _read_settings(path: Path) -> str:
+    """Return "" for a binary file."""
+    if b"\0" in imports.read_source(path, 512):
+        return ""
+    return imports.read_source(path, MAX_SCRIPT_BYTES).decode(errors="replace")
+
+
+def _list_data_words(text: str) -> set[str]:
+    return set(filter(_LETTER.search, set(_WORD.findall(_COMMENT.sub("", text)))))
 
 
 def _list_main_modules(command: str) -> set[str]:

@@ -20,7 +20,7 @@ from skyledger.pipeline.command_files import (
     names_whole_directory,
 )
 from skyledger.pipeline.directory_changes import DirectorySnapshot, describe_wal_database
-from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script
+from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script, is_script
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
@@ -55,22 +55,14 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
     importlib.invalidate_caches()
     script_imports = _find_script_imports(spec, directory)
     for key, stage in spec.stages.items():
-        stage_modules = sorted(_find_stage_modules(spec, key, directory))
         scripts = script_imports[key]
-        code = _find_files(spec, [key], set(stage_modules) - {stage.module_name}, scripts, directory)
-        stage_files = stage.files
         if spec.code_digest_version >= 4:
-            # `find_stage_files` takes a command's import in `spec.files` for an undeclared one.
-            stage_files += tuple(name for name in spec.files if name in chain(*script_imports.values()))
-            if _can_unpickle_inputs(spec, key, directory):
-                names = [*script_imports["image"], *stages["image"].files]
-                image_files = _find_files(spec, (), (), names, directory)
-                stage_files += tuple(sorted(name for name in image_files if name.endswith(".py")))
-            covered = code | _find_files(spec, (), (), spec.files + stage_files, directory)
-            stage_files += _list_referenced_scripts(spec, key, set(covered.values()), directory)
-        declared_files = _find_files(spec, (), (), spec.files + stage_files, directory)
+            spec = _add_stage_files(spec, key, script_imports, directory)
+        stage_modules = sorted(_find_stage_modules(spec, key, directory))
+        code = _find_files(spec, [key], set(stage_modules) - {stage.module_name}, scripts, directory)
+        declared_files = _find_files(spec, (), (), spec.files + spec.stages[key].files, directory)
         stages[key] = replace(
-            stage, files=stage_files, code_digest=_hash_files(code), files_digest=_hash_files(declared_files)
+            spec.stages[key], code_digest=_hash_files(code), files_digest=_hash_files(declared_files)
         )
         modules.update(stage_modules)
         files += scripts
@@ -82,6 +74,32 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
         files=tuple(dict.fromkeys(files)),
         imported_modules=tuple(sorted(modules - {stage.module_name for stage in spec.stages.values()})),
     )
+
+
+def _add_stage_files(
+    spec: PipelineSpec, key: str, script_imports: Mapping[str, list[str]], directory: Path
+) -> PipelineSpec:
+    """Return `spec` with the undeclared scripts that the stage can load in the stage's `files`."""
+
+    def add_names(spec: PipelineSpec, names: Iterable[str]) -> PipelineSpec:
+        stage = spec.stages[key]
+        new_names = tuple(name for name in names if name not in stage.files)
+        return replace(spec, **{key: replace(stage, files=stage.files + new_names)})
+
+    def add_references(spec: PipelineSpec) -> PipelineSpec:
+        modules = _find_stage_modules(spec, key, directory).keys() - {spec.stages[key].module_name}
+        names = [*script_imports[key], *spec.files, *spec.stages[key].files]
+        covered = set(_find_files(spec, [key], modules, names, directory).values())
+        return add_names(spec, _list_referenced_scripts(spec, key, covered, directory))
+
+    # `find_stage_files` takes a command's import in `spec.files` for an undeclared one.
+    spec = add_references(
+        add_names(spec, (name for name in spec.files if name in chain(*script_imports.values())))
+    )
+    if not _can_unpickle_inputs(spec, key, directory):
+        return spec
+    image_files = _find_files(spec, (), (), [*script_imports["image"], *spec.image.files], directory)
+    return add_references(add_names(spec, sorted(name for name in image_files if name.endswith(".py"))))
 
 
 def _find_stage_modules(spec: PipelineSpec, key: str, directory: Path | None) -> dict[str, Path]:
@@ -108,10 +126,21 @@ def _can_unpickle_inputs(spec: PipelineSpec, key: str, directory: Path | None) -
     if key != "patch" or spec.code_digest_version < 4:
         return False
     paths = list(_find_function_imports(spec, key, directory).values())
-    if spec.patch.command and directory:
-        names = chain(_list_command_paths(spec, key, directory), _list_script_imports(spec, key, directory))
-        paths += map(directory.joinpath, names)
-    return any(map(imports.can_unpickle, paths))
+    if directory:
+        scripts = _find_script_imports(spec, directory)
+        names = _list_declared_names(spec, key, scripts).union(scripts[key])
+        paths += _find_files(spec, [key] if spec.patch.command else (), (), names, directory).values()
+    sources = (
+        imports.read_source(path)
+        for path in paths
+        if path.is_file() and (imports.is_python_script(path) or is_script(path))
+    )
+    return any(map(imports.can_unpickle, chain([" ".join(spec.patch.command or ()).encode()], sources)))
+
+
+def _list_declared_names(spec: PipelineSpec, key: str, script_imports: Mapping[str, list[str]]) -> set[str]:
+    """`_pin_stages` adds every command's imports to `spec.files`."""
+    return set(spec.files).difference(*script_imports.values()).union(spec.stages[key].files)
 
 
 def _list_referenced_scripts(
@@ -131,7 +160,18 @@ def _list_referenced_scripts(
     if names_whole_directory(stage):
         command = " ".join(expand_placeholders(item, lambda _: "*") for item in stage.command or ())
         finder.add_shell_text(command, directory)
+    if stage.command or finder.paths - modules:  # A function's own modules are checked while it runs.
+        settings = (path for path in covered - finder.paths if path.is_relative_to(directory))
+        finder.add_data(_list_texts(spec.get_parameters(key)), settings)
     return tuple(sorted(str(path.relative_to(directory)) for path in finder.paths - covered - modules))
+
+
+def _list_texts(value: object) -> Iterator[str]:
+    if isinstance(value, str):
+        yield value
+    elif isinstance(value, dict | list | tuple):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _list_texts(item)
 
 
 def check_site_scripts(spec: PipelineSpec, code: "InstalledCode", directory: Path | None) -> None:
@@ -250,7 +290,7 @@ def find_stage_files(spec: PipelineSpec, key: str, directory: Path | None) -> tu
     other_modules = {item.module_name for item in spec.stages.values()} - {stage.module_name}
     covered_modules = modules.keys() & other_modules.union(spec.imported_modules)
     code = _find_files(spec, [key], covered_modules, scripts[key], directory)
-    declared_names = set(spec.files).difference(*scripts.values()).union(stage.files)
+    declared_names = _list_declared_names(spec, key, scripts)
     return list(code.values()), list(_find_files(spec, (), (), declared_names, directory).values())
 
 

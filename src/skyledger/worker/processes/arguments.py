@@ -1,6 +1,7 @@
 """Turns a command's placeholders into one job's arguments, and writes the files that they name."""
 
 import dataclasses
+from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -10,8 +11,10 @@ import msgspec
 from skyledger.config.command import expand_placeholders, list_placeholders
 from skyledger.pipeline import ImageJob, PatchJob
 from skyledger.pipeline.command_files import find_uncovered_placeholder
+from skyledger.pipeline.coverage import StageCoverage
 from skyledger.pipeline.external import MissingValueError, get_job_value
 from skyledger.pipeline.loader import CommandStage
+from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE
 from skyledger.worker.failures import ProcessError
 
 # Programs read an argument that starts with one of these as an option, or as a file of more arguments.
@@ -19,7 +22,14 @@ _OPTION_PREFIXES = ("-", "@")
 
 
 class ArgumentBuilder:
-    def __init__(self, stage: CommandStage, job: ImageJob | PatchJob, scratch_directory: Path) -> None:
+    def __init__(
+        self,
+        stage: CommandStage,
+        job: ImageJob | PatchJob,
+        scratch_directory: Path,
+        coverage: StageCoverage | None = None,
+    ) -> None:
+        self._coverage = coverage
         self._stage = stage
         self._job = job
         self._scratch_directory = scratch_directory
@@ -42,6 +52,7 @@ class ArgumentBuilder:
                 f"{{{uncovered}}} = {values[uncovered]!r} makes {template} name a file "
                 "that code_digest does not cover"
             )
+        self._check_row_values(value for name, value in values.items() if name.startswith("row."))
         argument = expand_placeholders(template, values.get)
         # With each text value masked, a prefix can only come from the template or from a negative number.
         masked = expand_placeholders(
@@ -50,6 +61,18 @@ class ArgumentBuilder:
         if argument.startswith(_OPTION_PREFIXES) and not masked.startswith(_OPTION_PREFIXES):
             raise ProcessError(f"the argument {template} = {argument!r} would be read as an option")
         return argument
+
+    def _check_row_values(self, values: Iterable[object]) -> None:
+        """The digest covers the scripts that parameters and settings name, but is independent of the rows."""
+        for value in values:
+            if (
+                self._coverage
+                and isinstance(value, str)
+                and (name := self._coverage.find_named_script(value))
+            ):
+                raise ProcessError(
+                    f"the job's row names {name}, {UNCOVERED_CODE_MESSAGE}; add it to pipeline.image.files"
+                )
 
     def _get_value(self, placeholder: str) -> object:
         kind, _, name = placeholder.partition(".")
@@ -76,6 +99,7 @@ class ArgumentBuilder:
         job = self._job
         fields = {field.name: getattr(job, field.name) for field in dataclasses.fields(job)}
         if isinstance(job, ImageJob):
+            self._check_row_values(job.row.values())
             return fields | {"row": dict(job.row)}
         inputs = [
             {

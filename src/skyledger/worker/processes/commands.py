@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline.coverage import StageCoverage
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
@@ -27,10 +28,10 @@ class CommandCall(IsolatedCall):
         stage = self.group.stage
         assert isinstance(stage, CommandStage)
         config, batch = stage.config, self.group.batch.select_jobs(self.group.indexes)
-        name = Path(stage.program).name
+        name, coverage = Path(stage.program).name, self.group.pipeline.coverages.get(batch.stage_name)
         async with self._context.fork_server.open_child(name, self.group.lease.grant.resources) as child:
             try:
-                log, duration_s, peak_memory_mib = await _run_program(stage, batch, child)
+                log, duration_s, peak_memory_mib = await _run_program(stage, batch, child, coverage)
             except (ProcessError, ExcludeJob) as error:
                 await self._check_failure(error)
                 return self._isolate_error(error)
@@ -56,12 +57,12 @@ class CommandCall(IsolatedCall):
 
 
 async def _run_program(
-    stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess
+    stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess, coverage: StageCoverage | None
 ) -> tuple[str, float, int]:
     """Return the log, the duration and the peak memory, or else raise `ProcessError` or `ExcludeJob`."""
     config = stage.config
     timeout_s = config.timeout_s or DEFAULT_TIMEOUT_S
-    arguments = await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory))
+    arguments = await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory, coverage))
     output_names = [config.get_file_name(name) for name in config.outputs if name != LOG_OUTPUT]
     child.start_program(arguments, config.max_file_bytes, output_names=output_names)
     started_at = get_time()
