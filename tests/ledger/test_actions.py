@@ -147,3 +147,15 @@ def test_first_decision_on_a_request_survives_a_snapshot():
     ledger.apply_command(LYRA, CommitAction("dr2", control.AuditRecord(0.5, LYRA, "", "", control.Cancel())))
     assert ledger.apply_command(LYRA, accepted).refusal is None
     assert "is cancelled" in ledger.apply_command(LYRA, replace(accepted, request_id=b"3")).refusal
+
+
+def test_audit_log_has_the_order_of_the_ledger_whatever_the_clocks_say():
+    ledger = LedgerHarness()
+    ledger.commit_action(control.Pause())  # At a later time than the move.
+    ledger.move_blocks(NORTHMOOR, LYRA, I0)
+    record = control.AuditRecord(-1.0, LYRA, "vera", "", control.Resume())
+    ledger.apply_command(LYRA, control.CommitAction(CAMPAIGN, record))
+    campaign = ledger.campaign
+    records = CampaignRecords(campaign.spec, [], campaign.history, None, None, campaign.actions)
+    actions = [entry.action for entry in build_audit_log(records, LYRA)]
+    assert actions == ["submit", "pause", "reassign", "resume"]

@@ -91,3 +91,19 @@ def test_accepted_count_does_not_fall_at_a_cancellation():
     ledger.commit_action(Cancel())
     status = build_status(ledger)
     assert (status.state, status.accepted_job_count) == ("cancelled", 100)
+
+
+def test_listing_keeps_the_accepted_count_of_a_cancelled_campaign():
+    ledger = LedgerHarness()
+    ledger.accept_blocks(NORTHMOOR, build_seal(I0))
+    ledger.commit_action(Cancel())
+    assert view.describe_campaign(ledger.machine.ledger, ledger.campaign, {}).accepted_job_count == 100
+
+
+def test_failed_jobs_of_a_silent_site_are_no_problem_after_a_cancellation():
+    ledger = LedgerHarness()
+    failed = Problem(ProblemKind.FAILED_JOBS, "a job failed", "retry it", is_blocking=True)
+    report = {"age_s": 9.0, "problems": (failed, disk := Problem(ProblemKind.DISK, "full", "free it"))}
+    assert failed in build_status(ledger, **report).problem_details
+    ledger.commit_action(Cancel())
+    assert build_status(ledger, **report).problem_details == [disk]

@@ -1,16 +1,14 @@
 """`run` and `demo`: a whole campaign on one machine."""
 
-import asyncio
 import importlib.resources
-import signal
 import sys
-from collections.abc import Coroutine
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
 
 from skyledger.cli.common import JsonOption, format_catalog_rows, print_json, run_coroutine
+from skyledger.cli.signals import cancel_on_signal
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario, load_scenario
 from skyledger.pipeline.loader import verify_pipeline
@@ -23,9 +21,6 @@ from skyledger.testbed.progress import open_progress_display
 from skyledger.testbed.report import Report
 from skyledger.testbed.runner import report_failed_start, run_scenario, verify_output
 from skyledger.worker.processes.inspection import load_stages
-
-STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
-
 
 OutputOption = Annotated[Path, typer.Option("--output", help="Directory for the release, report and logs.")]
 VerifyOption = Annotated[bool, typer.Option(help="Verify the exported release.")]
@@ -64,7 +59,7 @@ def run_scenario_file(
     options = TestbedOptions(keep_data=keep_data, serve_dashboards=dashboard, restart_workers=has_user_code)
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)
-        report = run_coroutine(_cancel_on_signal(run))
+        report = run_coroutine(cancel_on_signal(run))
         if verify:
             verify_output(report, output_directory)
     paths = OutputPaths(output_directory)
@@ -83,26 +78,6 @@ def _check_pipeline(scenario: Scenario) -> None:
     directory = Path(scenario.directory)
     pipeline = verify_pipeline(spec, spec.list_permissions(), directory)
     run_coroutine(load_stages(pipeline, spec.stages, directory))
-
-
-async def _cancel_on_signal(run: Coroutine[Any, Any, Report]) -> Report:
-    """Turn SIGINT and SIGTERM into a cancellation, so that the run cleans up and writes its report."""
-    loop, task = asyncio.get_running_loop(), asyncio.create_task(run)
-    received_signals: list[int] = []
-
-    def cancel_run(signal_number: int) -> None:
-        if not received_signals:
-            task.cancel()
-        received_signals.append(signal_number)
-
-    for signal_number in STOP_SIGNALS:
-        loop.add_signal_handler(signal_number, cancel_run, signal_number)
-    await asyncio.wait([task])
-    for signal_number in STOP_SIGNALS:
-        loop.remove_signal_handler(signal_number)
-    if received_signals:
-        raise typer.Exit(128 + received_signals[0])
-    return task.result()
 
 
 def _print_summary(report: Report, paths: OutputPaths) -> None:

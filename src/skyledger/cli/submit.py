@@ -17,6 +17,7 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
+from skyledger.cli.signals import cancel_on_signal
 from skyledger.client.ancestors import read_ancestry
 from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
@@ -84,8 +85,8 @@ def submit_campaign(
                 return campaign.total_job_count, 0
         _, plan, request, contents = await prepare_submission(client)
         await client.upload_plan(request.spec.plan, contents)
-        discarded_job_count = await commit_submission(
-            client, request, max_discarded_job_count, print_diagnostic
+        discarded_job_count = await cancel_on_signal(
+            commit_submission(client, request, max_discarded_job_count, print_diagnostic)
         )
         return sum(plan.graph.job_counts), discarded_job_count
 

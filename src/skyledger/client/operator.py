@@ -243,7 +243,7 @@ class OperatorClient:
 
     async def set_site_pause(self, *, is_paused: bool, reason: str = "") -> None:
         """Pause or resume the operator's own site, with or without a ledger quorum."""
-        pause = SitePause(is_paused, time.time(), get_operator_name(), reason)
+        pause = SitePause(is_paused, time.time(), get_operator_name(), redact_job_text(reason))
         await self._request_change(PAUSE_SITE, pause, call_timeout_s=None)
 
     async def update_pipeline(self, campaign: str, pipeline: PipelineSpec, reason: str = "") -> str:

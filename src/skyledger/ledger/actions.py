@@ -20,6 +20,8 @@ def find_refusal(ledger: Ledger, campaign: Campaign, record: AuditRecord) -> str
     action = record.action
     if isinstance(action, control.LedgerEvent):
         return f"{type(action).__name__} is not an operator's action"
+    if isinstance(action, control.LocalAction):
+        return None
     if isinstance(action, SiteAction):
         return _find_site_refusal(ledger, record.site, action)
     if isinstance(action, control.Prune):

@@ -1,10 +1,10 @@
 """A campaign's audit log: operators' actions and the ledger's own events, merged with the reassignments."""
 
-import heapq
 from collections import Counter
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from skyledger.ledger.exclusions import ActionEffect, iterate_effects
 from skyledger.plan.graph import BlockGraph
@@ -24,12 +24,42 @@ class AuditEntry(msgspec.Struct):
 
 
 def build_audit_log(records: CampaignRecords, site: str) -> list[AuditEntry]:
-    """Merge the `records` that `site` served by time. Each source keeps its order despite clock skew."""
+    """Return the ledger's entries in its order, and then the pauses of `site` that it does not have yet."""
     actions = [describe_record(record, effect) for record, effect in iterate_effects(records)]
     actions += [describe_record(record, ActionEffect()) for record in records.later_actions]
-    reassignments = (_describe_reassignment(records.spec.graph, event) for event in records.history)
-    pauses = (_describe_site_pause(site, pause) for pause in records.site_pauses)
-    return list(heapq.merge(actions, reassignments, pauses, key=lambda entry: entry.time))
+    entries, start = [], 0
+    for event in records.history:
+        if (end := event.action_count) is None:  # Earlier builds recorded only the time.
+            end = next(
+                (index for index in range(start, len(actions)) if actions[index].time > event.time),
+                len(actions),
+            )
+        entries += [*actions[start:end], _describe_reassignment(records.spec.graph, event)]
+        start = max(start, end)
+    entries += actions[start:]
+    for record in list_pending_pauses(site, records.site_pauses, records.actions + records.later_actions):
+        entries.append(replace(describe_record(record, ActionEffect()), details={"is_pending": True}))
+    return entries
+
+
+def list_pending_pauses(
+    site: str, pauses: list[control.SitePause], actions: list[AuditRecord]
+) -> list[AuditRecord]:
+    """Return the records of the `pauses` of `site` that `actions` lacks."""
+    known = (
+        {record for record in actions if isinstance(record.action, control.LocalAction)} if pauses else set()
+    )
+    records = (
+        AuditRecord(
+            pause.time,
+            site,
+            pause.operator,
+            pause.reason,
+            control.PausedLocally() if pause.is_paused else control.ResumedLocally(),
+        )
+        for pause in pauses
+    )
+    return [record for record in records if record not in known]
 
 
 def describe_record(record: AuditRecord, effect: ActionEffect) -> AuditEntry:
@@ -57,8 +87,3 @@ def _describe_reassignment(graph: BlockGraph, event: OwnershipEvent) -> AuditEnt
         job_counts[record.owner] += graph.job_counts[record.block]
     details = {"block_count": len(event.blocks), "job_counts": dict(job_counts)}
     return AuditEntry(event.time, event.previous_owner, "", "reassign", event.reason.value, details)
-
-
-def _describe_site_pause(site: str, pause: control.SitePause) -> AuditEntry:
-    action = "pause_local" if pause.is_paused else "resume_local"
-    return AuditEntry(pause.time, site, pause.operator, action, pause.reason, {})

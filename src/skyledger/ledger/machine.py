@@ -206,7 +206,8 @@ class LedgerMachine:
         for record in records:
             campaign.put_record(record, self.ledger.sequence)
         if records:
-            event = OwnershipEvent(proposal.time, command.reason, previous_owner, records)
+            action_count = len(campaign.actions) if self.cluster_version > 3 else None  # As first applied.
+            event = OwnershipEvent(proposal.time, command.reason, previous_owner, records, action_count)
             campaign.append_event(event, self.ledger.sequence)
 
     def _rejoin_site(self, proposal: Proposal) -> None:

@@ -16,6 +16,7 @@ from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import AgedReport
 
 STALE_AFTER_S = 2.0  # An older report is displayed as stale.
+_JOB_PROBLEM_KINDS = (ProblemKind.FAILED_JOBS, ProblemKind.UNRUNNABLE_JOBS, ProblemKind.ENVIRONMENTS)
 
 
 class LedgerSummary(Message, frozen=True):
@@ -90,7 +91,7 @@ def describe_campaign(
         state=_classify_campaign(ledger, campaign, reports),
         is_pruned=campaign.is_pruned,
         total_job_count=sum(totals.job_count for totals in campaign.totals.values()),
-        accepted_job_count=sum(totals.accepted_job_count for totals in campaign.totals.values()),
+        accepted_job_count=sum(_count_accepted_jobs(campaign, site) for site in list(campaign.totals)),
         reused_job_count=campaign.results.reused_job_count,
         release=release.root_digest.hex() if release else None,
         sources=campaign.spec.list_sources(),
@@ -134,13 +135,24 @@ def _find_problems(
 ) -> Iterator[Problem]:
     for name, aged in reports.items():
         if not (sites[name].stale and sites[name].fenced):  # Such a site may never replace its last report.
-            yield from (item for item in aged.report.problems if item.kind != ProblemKind.EXTERNAL_INPUT)
+            reported = ledger.campaigns.get(aged.report.campaign or "")
+            is_obsolete = reported is not None and reported.is_closed
+            yield from (
+                item
+                for item in aged.report.problems
+                if item.kind != ProblemKind.EXTERNAL_INPUT and not (is_obsolete and _concerns_jobs(item))
+            )
     for each in ledger.campaigns.values():
         yield from replicas.describe_shortage(each, reports, sites)
     if campaign and not campaign.is_closed:
         yield from outages.describe_unrunnable_jobs(campaign, sites)
         yield from find_excess_failures(campaign, (aged.report for aged in reports.values())).values()
         yield from _list_release_problems(campaign, reports)
+
+
+def _concerns_jobs(problem: Problem) -> bool:
+    """Return whether `problem` ends with its campaign. A lost file is blocking only as a job's input."""
+    return problem.is_blocking or problem.kind in _JOB_PROBLEM_KINDS
 
 
 def _list_release_problems(campaign: Campaign, reports: Mapping[str, AgedReport]) -> list[Problem]:
@@ -155,15 +167,19 @@ def _list_release_problems(campaign: Campaign, reports: Mapping[str, AgedReport]
     return [*conflicts[:1], *find_release_problems(campaign)]
 
 
+def _count_accepted_jobs(campaign: Campaign, site: str) -> int:
+    if campaign.is_discarded:  # R9: the count does not fall when the blocks are revoked.
+        return campaign.header.cancelled_job_counts.get(site, 0)
+    return campaign.totals[site].accepted_job_count
+
+
 def _describe_site(
     ledger: Ledger, campaign: Campaign | None, aged: AgedReport, done_counts: Mapping[int, int]
 ) -> SiteStatus:
     report = aged.report
     totals = campaign.totals[report.site] if campaign else SiteTotals()
     job_counts = campaign.graph.job_counts if campaign else []
-    accepted_count = totals.accepted_job_count
-    if campaign and campaign.is_discarded:  # R9: the count does not fall when the blocks are revoked.
-        accepted_count = campaign.header.cancelled_job_counts.get(report.site, 0)
+    accepted_count = _count_accepted_jobs(campaign, report.site) if campaign else 0
     modes = ledger.site_modes
     return SiteStatus(
         stale=aged.age_s > STALE_AFTER_S or report.version == (0, 0),

@@ -68,6 +68,14 @@ class ResumeSite(Message, frozen=True, tag="resume_site"):
     site: str
 
 
+class PausedLocally(Message, frozen=True, tag="pause_local"):
+    """Only records a `SitePause`, once its site has a ledger quorum."""
+
+
+class ResumedLocally(Message, frozen=True, tag="resume_local"):
+    """Like `PausedLocally`."""
+
+
 class Submitted(Message, frozen=True, tag="submit"):
     """The campaign was created."""
 
@@ -85,6 +93,7 @@ class Published(Message, frozen=True, tag="publish"):
 
 
 SiteAction = DrainSite | FenceSite | ResumeSite
+LocalAction = PausedLocally | ResumedLocally
 Action = (
     Pause
     | PrepareSupersession
@@ -96,6 +105,7 @@ Action = (
     | RaiseExclusionLimit
     | UpdatePipeline
     | SiteAction
+    | LocalAction
 )
 # The ledger writes these records itself, when it applies the corresponding command.
 LedgerEvent = Submitted | Rejoined | Superseded | Published

@@ -80,6 +80,7 @@ class OwnershipEvent(Message, frozen=True):
     reason: MoveReason
     previous_owner: str
     blocks: list[BlockRecord]  # With their new owners and epochs.
+    action_count: Annotated[int | None, AddedIn(4)] = None  # The campaign's actions that precede it.
 
 
 class Release(Message, frozen=True):

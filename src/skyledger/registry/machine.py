@@ -9,7 +9,7 @@ from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.work import Completion, CompletionResult, Failure
 from skyledger.registry import entries
-from skyledger.registry.campaign import SiteCampaign, SiteCampaignState
+from skyledger.registry.campaign import MAX_SITE_PAUSES, SiteCampaign, SiteCampaignState
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.migrations import migrate_version_1_snapshot
 from skyledger.registry.progress import RowsLocation
@@ -29,6 +29,7 @@ class _Snapshot(StoredArray):
     store_incarnations: Annotated[dict[str, int], AddedIn(4)] = {}
     storage_generation: Annotated[int, AddedIn(4)] = 0
     no_quorum_seconds: Annotated[dict[str, int], AddedIn(4)] = {}
+    recent_pauses: Annotated[list[SitePause], AddedIn(4)] = []
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -43,6 +44,7 @@ class RegistryMachine:
         self.workers: set[str] = set()
         self.audited_tokens: dict[str, int] = {}
         self.is_paused = False  # By the site's own operator, for every campaign.
+        self._recent_pauses: list[SitePause] = []
         self.silent_seconds: dict[str, int] = {}  # By silent site.
         self.no_quorum_seconds: dict[str, int] = {}  # By site that answers without a ledger quorum.
         self.storage = entries.StorageBound()
@@ -116,8 +118,10 @@ class RegistryMachine:
                 self.campaigns[campaign].state.frozen_view = None
             case entries.Relocation(previous_index, completion):
                 self.campaigns[completion.campaign].relocate_rows(completion.block, previous_index, index)
-            case SitePause(is_paused):
+            case SitePause(is_paused) if entry not in self._recent_pauses:
                 self.is_paused = is_paused
+                if read_version(data) > 3:  # Earlier builds applied a delayed copy again.
+                    self._recent_pauses = [*self._recent_pauses, entry][-MAX_SITE_PAUSES:]
                 if self.latest_campaign:
                     self.latest_campaign.record_site_pause(entry)
         self.cluster_version = max(self.cluster_version, read_version(data))
@@ -135,6 +139,7 @@ class RegistryMachine:
             self.is_paused,
             self.silent_seconds,
             self.storage,
+            recent_pauses=self._recent_pauses,
             store_count=self.store_count,
             store_incarnations=self.store_incarnations,
             storage_generation=self.storage_generation,
@@ -154,6 +159,7 @@ class RegistryMachine:
         self.workers = set(state.workers)
         self.audited_tokens = state.audited_tokens
         self.is_paused = state.is_paused
+        self._recent_pauses = state.recent_pauses
         self.silent_seconds = state.silent_seconds
         self.no_quorum_seconds = state.no_quorum_seconds
         self.storage = state.storage

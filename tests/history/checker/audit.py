@@ -14,7 +14,13 @@ LEDGER_EVENTS = ("submit", "rejoin", PUBLICATION)
 def check_command_outcomes(history: History, _release: Release) -> Iterator[str]:
     """However often it was sent, a command is logged at most once, and never if it was refused."""
     log = ActionLog(history)
+    local_counts = Counter(
+        "pause_local" if call.request.data["is_paused"] else "resume_local"
+        for call in history.calls["site.pause"]
+    )
     for entry, count in Counter(log.entries).items():
+        if count <= local_counts[entry]:  # These commands have no reason that would identify them.
+            continue
         if count > 1 and entry != "rejoin":
             yield f"the audit log has {entry!r} {count} times"
         if entry not in log.attempts and entry not in LEDGER_EVENTS:

@@ -16,6 +16,7 @@ from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.registry.leader.pack_verification import PackVerifier
+from skyledger.registry.leader.pause_log import start_pause_log
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
 from skyledger.registry.leader.queries import QueryHandler
@@ -94,3 +95,4 @@ class LeaderServices:
         JobExcluder(context, self.dispatcher, self.reporter).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()
         relocation.start_relocation(context)
+        start_pause_log(context, link)
