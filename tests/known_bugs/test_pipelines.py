@@ -1,12 +1,7 @@
 """Open bugs by which a pipeline's wrong result counts."""
 
-import pandas as pd
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 import uvloop
-from skyledger.pipeline.catalog_files import read_catalog
-from tests.pipeline.test_catalog_values import publish_table
 from tests.worker.site import IMAGE_BLOCK, wait_until
 from tests.worker.test_isolation import run_jobs
 
@@ -48,19 +43,3 @@ def test_changed_script_whose_name_comes_from_the_site_gives_no_result(
     script.write_text("printf 'changed code' > image")
     uvloop.run(run_job())
     assert read_reported_packs(site) == b""
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="3, leads: a sorted Parquet file keeps its RangeIndex"
-)
-def test_sorted_parquet_catalog_keeps_its_ids_or_is_refused(tmp_path):
-    frame = pd.DataFrame(
-        {"ra": [1.0, 1.0], "dec": [0.0, 0.0], "flux": [9, 3]}, pd.RangeIndex(2, name="source")
-    )
-    pq.write_table(pa.Table.from_pandas(frame).sort_by("flux"), tmp_path / "catalog")
-    try:
-        table = publish_table(read_catalog(tmp_path / "catalog"))
-    except ValueError as error:
-        assert "index 'source'" in str(error)
-    else:
-        assert table.sort_by("source")["flux"].to_pylist() == [9, 3]

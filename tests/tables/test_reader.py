@@ -130,7 +130,8 @@ def test_fits_checksum_is_verified(path):
 @pytest.mark.parametrize(
     ("index", "expected"),
     [
-        (pd.RangeIndex(101, 103, name="visit"), {"visit": [101, 102]}),
+        (pd.Index(np.array([101, 102]), name="visit"), {"visit": [101, 102]}),
+        (pd.RangeIndex(101, 103), {}),
         (pd.Index(["b", "a"], name="visit"), {"visit": ["b", "a"]}),
         (pd.Index([4, 4]), {}),
     ],
@@ -138,6 +139,15 @@ def test_fits_checksum_is_verified(path):
 def test_named_pandas_index_is_a_column(path, index, expected):
     pd.DataFrame(POSITIONS, index).to_parquet(path)
     assert read_values(path) == POSITIONS | expected
+
+
+def test_named_range_index_must_be_stored_as_a_column(path):
+    frame = pd.DataFrame(POSITIONS, pd.RangeIndex(101, 103, name="visit"))
+    pq.write_table(pa.Table.from_pandas(frame).take([1, 0]), path)
+    with pytest.raises(InputError, match=r"index 'visit'.*index=True to to_parquet"):
+        read_values(path)
+    frame.to_parquet(path, index=True)
+    assert read_values(path) == POSITIONS | {"visit": [101, 102]}
 
 
 def test_voparquet_units_are_read(path):

@@ -24,23 +24,12 @@ def _resolve_type(alias: str) -> pa.DataType:
     return pa.list_(item_type) if alias.endswith("[]") else item_type
 
 
-def _apply_metadata(table: pa.Table) -> pa.Table:
-    result = build_arrow_table(extract_columns(table))
-    range_indexes = [name for name in result.column_names if name not in table.column_names]
-    if range_indexes and b"pandas" in table.schema.metadata and table.num_rows > 1:
-        raise ValueError(
-            f"the pandas index {range_indexes[0]!r} is only in the table's metadata, which a sort does not "
-            "update; pass preserve_index=True to Table.from_pandas"
-        )
-    return result
-
-
 def cast_catalog(table: pa.Table, types: Mapping[str, pa.DataType]) -> pa.Table:
     """Apply the table's metadata, then reorder and cast to `types`, if any. Raises `ValueError`."""
     if not table.num_rows:
         return table
     if table.schema.metadata:
-        table = _apply_metadata(table)
+        table = build_arrow_table(extract_columns(table))
     for name in ("ra", "dec"):
         table = _convert_to_degrees(table, name)
     if not types:

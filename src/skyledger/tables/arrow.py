@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 
 from skyledger.tables.columns import Column, Request, Table, check_query_status
 from skyledger.tables.frames import check_coordinate_systems, check_frame_keywords
+from skyledger.tables.range_indexes import list_range_indexes
 
 COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
 COLUMNS_KEY = b"skyledger.columns.v1"  # In a catalog leaf's footer: that metadata as JSON, by column name.
@@ -47,7 +48,7 @@ def extract_columns(table: pa.Table) -> list[Column]:
     try:
         annotations = json.loads(metadata.get(COLUMNS_KEY, "{}"))
         annotations |= _parse_astropy_header(metadata) | _parse_voparquet_header(metadata)
-        indexes = _list_range_indexes(metadata, table)
+        indexes = list_range_indexes(table)
     except (LookupError, TypeError, AttributeError, SyntaxError) as error:
         raise ValueError(f"the table's metadata is malformed: {error!r}") from error
     columns = []
@@ -139,21 +140,6 @@ def _measure_texts(table: pa.Table) -> dict[bytes, bytes]:
 def _has_serialized_columns(names: Sequence[str], metadata: _Metadata) -> bool:
     """astropy names the parts of an object "NAME.PART"."""
     return b"__serialized_columns__" in metadata.get(_ASTROPY_KEY, b"") and any("." in name for name in names)
-
-
-def _list_range_indexes(metadata: _Metadata, table: pa.Table) -> list[Column]:
-    """pandas stores an index of evenly spaced integers, such as consecutive ids, only in the metadata."""
-    columns = []
-    for index in json.loads(metadata.get(b"pandas", "{}")).get("index_columns", ()):
-        if isinstance(index, dict) and index["name"] not in (None, *table.column_names) and table.num_columns:
-            labels = range(index["start"], index["stop"], index["step"])
-            if len(labels) != table.num_rows:
-                raise ValueError(
-                    f"the pandas index {index['name']!r} has {len(labels)} values for {table.num_rows} rows; "
-                    "call reset_index() before converting the DataFrame"
-                )
-            columns.append(Column(str(index["name"]), np.arange(labels.start, labels.stop, labels.step)))
-    return columns
 
 
 def _parse_astropy_header(metadata: _Metadata) -> _Annotations:

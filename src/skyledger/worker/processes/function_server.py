@@ -29,6 +29,7 @@ from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.procfs import read_resident_bytes
+from skyledger.tables.range_indexes import install_row_digests
 from skyledger.worker.calls import StageJobs
 from skyledger.worker.failures import InfrastructureError, ProcessError
 from skyledger.worker.function_calls import FunctionCall, JobHooks
@@ -73,6 +74,8 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     setup: Setup = channel.read_message()
     if setup.coverage:
         _forbid_uncovered_code(setup.stage_name, setup.coverage, channel)
+    if setup.stage_name == "patch":
+        install_row_digests()
     settings = read_process_settings()
     try:
         stage = load_function(setup.stage_name, setup.config)
