@@ -4,6 +4,6 @@
 
 **Cause**, from reading. `_find_problems` takes a stale report's problems whatever its campaign.
 
-**Open.** No fix was attempted, because worse bugs came first.
+**Fix.** A report's problems about jobs are dropped once the ledger has closed the report's campaign. Those of disks, nodes and copies stay. No cost.
 
-**Test.** `tests/known_bugs/operations/silent_site_keeps_obsolete_problem.py`.
+**Test.** `tests/ledger/test_view.py`.

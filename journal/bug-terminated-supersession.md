@@ -4,6 +4,6 @@
 
 **Cause**, from reading. `save_done_work` handles no SIGTERM, and takes an earlier preparation for an operator's pause.
 
-**Open.** No fix was attempted, because worse bugs came first.
+**Fix.** SIGTERM cancels the submission as SIGINT does, which undoes the pause. Only an operator's `pause` counts as one, so the repetition of a killed command resumes the campaign too. No cost.
 
-**Test.** `tests/known_bugs/operations/terminated_supersession_keeps_pause.py`.
+**Test.** `tests/cli/test_signals.py`.
