@@ -11,8 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from astropy.io import fits
+from astropy.time import Time
 
 from skyledger.pipeline.catalog_files import read_catalog
+from skyledger.plan.tables.values import convert_to_scalars
 from skyledger.system.errors import InputError
 from skyledger.tables import delimited
 from skyledger.tables.reader import read_table
@@ -40,6 +42,8 @@ def read_values(path):
     ("text", "message"),
     [
         ("id,ra,dec\n1,2,3\nid,ra,dec,band\n4,5,6,g\n", "header in line 3 differs"),
+        ("#\tid\tra\tdec\tairmass\n1\t2\t3\t4\n", "delimiter after '#'"),
+        ("#,id,ra,dec,airmass\n1,2,3,4,\n", "delimiter after '#'"),
         ("1,2,3\nid,ra,dec\n4,5,6\n", "line 1 looks like a row"),
         ("# ra dec g r\n1 2 3 4\n# ra dec r g\n1 2 4 3\n", "header in line 3 differs"),
         ("# ra dec 2MASS rad\n1 2 3 4\n# ra dec rad 2MASS\n1 2 4 3\n", "header in line 3 differs"),
@@ -269,3 +273,46 @@ def test_unit_row_is_recognized_by_the_positions(path, other_units):
 def test_fits_ascii_table_may_be_empty(path):
     write_fits_column(path, fits.Column("ra", "F8.2", array=[]), fits.TableHDU)
     assert read_values(path) == {"ra": []}
+
+
+def test_comment_mark_may_name_a_column_of_row_numbers(path):
+    path.write_text("#,ra,dec,note\n1,2,3,\n2,4,5,x\n")
+    assert read_values(path)["dec"] == ["3", "5"]
+
+
+@pytest.mark.parametrize("version", ['version="1.1"', "version='v1.2'", 'version="1.4"', ""])
+def test_empty_integer_of_a_votable_is_null(path, version):
+    path.write_text(
+        f'<VOTABLE {version}><RESOURCE><TABLE><FIELD name="id" datatype="int"/><DATA><TABLEDATA>'
+        "<TR><TD>0</TD></TR><TR><TD></TD></TR></TABLEDATA></DATA></TABLE></RESOURCE></VOTABLE>"
+    )
+    assert read_values(path) == {"id": [0, None]}
+
+
+def test_blank_tnull_of_an_ascii_table_marks_nulls(path):
+    hdu = fits.TableHDU.from_columns([fits.Column("id", "I4", array=[0, 7777])])
+    hdu.header["TNULL1"] = "    "
+    hdu.writeto(path)
+    path.write_bytes(path.read_bytes().replace(b"7777", b"    "))
+    assert read_values(path) == {"id": [0, None]}
+
+
+def test_bytes_that_astropy_declares_as_text_are_text_in_parquet(path):
+    astropy.table.Table({"band": np.array([b"g"])}).write(path, format="parquet")
+    assert read_values(path) == {"band": ["g"]}
+
+
+def test_astropy_time_in_fits_is_a_modified_julian_date(path):
+    times = Time([60000.25, 60001.0], format="mjd", scale="tai")
+    times[1] = np.ma.masked
+    astropy.table.Table({"mjd": times, "pair": [[1.0, 2.0]] * 2}).write(path, format="fits")
+    assert read_values(path) == {"mjd": [60000.25, None], "pair": [[1.0, 2.0]] * 2}
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"), [("0.8 inf -Infinity .5", [0.8, None, None, 0.5]), ("INF", ["INF"])]
+)
+def test_infinity_keeps_a_column_numeric(path, cells, expected):
+    path.write_text("id,seeing\n" + "".join(f"1,{cell}\n" for cell in cells.split()))
+    table = read_table(path, ["id"], read_all=True)
+    assert convert_to_scalars(table, table.columns[1]) == expected

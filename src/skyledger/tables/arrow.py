@@ -55,6 +55,8 @@ def extract_columns(table: pa.Table) -> list[Column]:
     for field, data in zip(table.schema, table.columns, strict=True):
         if not _UNNAMED_INDEX.fullmatch(field.name):  # Row labels, which pandas stores only after filtering.
             declared = annotations.get(field.name, {}) | get_column_metadata(field)
+            if declared.get("datatype") == "string" and pa.types.is_binary(field.type):
+                data = data.cast(pa.string())  # astropy keeps the text of a FITS file as bytes.
             columns.append(Column(field.name, data, *(declared.get(key, "") for key in COLUMN_METADATA_KEYS)))
     return columns + indexes
 

@@ -1,5 +1,6 @@
 """Reads the formats that astropy parses: FITS, VOTable, ECSV, IPAC and Source Extractor's text."""
 
+import io
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -21,7 +22,7 @@ from skyledger.tables.text_checks import check_inferred_floats, check_lines
 _HARMLESS_WARNINGS = "(?s).*({})".format(
     "|".join(
         (
-            r"\bW(0[1-9]|1[0-357]|2[0-26-9]|3[1245]|4[0-57-9]|5[02-57]): ",  # VOTable ids and attributes.
+            r"\bW(0[1-9]|1[0-357]|2[0-26-9]|3[1245]|4[0-578]|5[02-57]): ",  # VOTable ids and attributes.
             r"\bE(0[89]|1[124568]|2[23]): ",  # VOTable display formats, parameters and reference systems.
             "did not parse as|contains multiple slashes|has been deprecated",  # Such a unit is kept as text.
             r"header keyword is invalid|non-ASCII characters are present in the FITS file header|\(TDISPn\)",
@@ -29,6 +30,7 @@ _HARMLESS_WARNINGS = "(?s).*({})".format(
         )
     )
 )
+_EARLY_VOTABLE_VERSION = re.compile(rb"""(<VOTABLE\b[^>]*?\sversion\s*=\s*["'])v?1\.[012]\b""")
 _LDAC_TABLE = "LDAC_OBJECTS"
 _ASTROPY_NULL = 999_999  # astropy's default fill value, which it truncates to a column's width.
 
@@ -115,7 +117,15 @@ def _read_hdu(hdu: Any) -> Any:
         name: (header.get(f"TUCD{number}"), header.get(f"TCOMM{number}") or header.comments[f"TTYPE{number}"])
         for number, name in enumerate(hdu.columns.names, start=1)
     }
-    masks = {column.name: _extract_null_mask(hdu, column) for column in hdu.data.columns}
+    time_scales = {
+        name: scale
+        for number, name in enumerate(hdu.columns.names, start=1)
+        if header.get("JDREF") == 0 and (scale := str(header.get(f"TCTYP{number}")).lower()) in Time.SCALES
+    }
+    masks = {
+        column.name: _extract_null_mask(hdu, column, number)
+        for number, column in enumerate(hdu.data.columns, 1)
+    }
     table = astropy.table.Table.read(hdu, mask_invalid=False, unit_parse_strict="silent")
     for name, (ucd, description) in annotations.items():
         if not isinstance(column := table.columns.get(name), astropy.table.Column):
@@ -128,6 +138,9 @@ def _read_hdu(hdu: Any) -> Any:
             table[name] = column.copy(data=np.array([_join_characters(each) for each in column], str))
         if np.any(masks[name]):
             table[name] = astropy.table.MaskedColumn(column, mask=masks[name])
+        if name in time_scales and column.shape[1:] == (2,):  # astropy stores a Julian date in two parts.
+            parts = np.ma.masked_invalid(np.asarray(column, float))
+            table[name] = Time(parts[:, 0], parts[:, 1], format="jd", scale=time_scales[name])
     return table
 
 
@@ -135,7 +148,7 @@ def _join_characters(characters: Any) -> str:
     return "".join(np.asarray(characters).astype(str)).rstrip()  # Iterating over a chararray drops spaces.
 
 
-def _extract_null_mask(hdu: Any, column: Any) -> Any:
+def _extract_null_mask(hdu: Any, column: Any, number: int) -> Any:
     """Return a column's nulls, and hide them from astropy.
 
     It would compare TNULL with scaled values instead of stored ones, and read a null logical value as false.
@@ -146,7 +159,8 @@ def _extract_null_mask(hdu: Any, column: Any) -> Any:
         is_null = stored == 0
         stored[is_null] = ord("F")
         return is_null
-    if (null := column.null) in (None, ""):
+    null = hdu.header.get(f"TNULL{number}")
+    if null is None or (is_binary and null == ""):
         return False
     values = hdu.data[column.name]
     column.null = None
@@ -163,7 +177,9 @@ def _extract_null_mask(hdu: Any, column: Any) -> Any:
 def _read_votable(path: Path, request: Request) -> Any:
     if _count_matches(rb"STREAM\s[^>]*href", path):  # astropy would download it.
         raise ValueError("a STREAM with an href is not supported; save the table with inline data")
-    document = votable.parse(str(path), verify="warn")
+    # Before version 1.3, astropy reads an empty integer cell as 0 instead of null.
+    contents = _EARLY_VOTABLE_VERSION.sub(rb"\g<1>1.3", path.read_bytes(), count=1)
+    document = votable.parse(io.BytesIO(contents), verify="warn", filename=str(path))
     for info in document.iter_info():
         check_query_status(f"{info.name}={info.value}")
     elements = list(document.iter_tables())

@@ -43,6 +43,8 @@ def _read_plain_rows(path: Path, header: Header, request: Request) -> Table | No
     import pyarrow.csv
 
     contents = path.read_bytes()
+    if header.has_ambiguous_mark:
+        return None
     if header.delimiter == " " or f'{header.delimiter} "'.encode() in contents or contents.count(b'"') % 2:
         return None
     keys = list(map(str, range(len(header.names))))
@@ -96,14 +98,21 @@ class _RowReader:
         checked = range(self._min_field_count - 1, len(names)) if delimiter == " " else ()
         values: dict[int, list[str]] = {index: [] for index in (0, *selected, *checked)}
         line_numbers: list[int] = []
+        has_last_value = False
         for line_number, fields in self._split_records(lines):
             if self._is_row(line_number, fields):
+                has_last_value = has_last_value or any(fields[len(names) - 1 :])
                 if len(fields) < len(names):
                     self._record_short_row(len(line_numbers), line_number, len(fields))
                     fields += [""] * (len(names) - len(fields))
                 line_numbers.append(line_number)
                 for index, column_values in values.items():
                     column_values.append(fields[index])
+        if self._header.has_ambiguous_mark and line_numbers and not has_last_value:
+            raise ValueError(
+                f"the header in line {self._header.line_number} has a delimiter after '#', and no row has a "
+                f"value for {names[-1]!r}; remove that delimiter, or name the first column"
+            )
         if self._commented_row_line and not _is_numeric_column(values[0]):
             raise ValueError(
                 f"line {self._commented_row_line} starts with '#', and could be a comment or a value of "

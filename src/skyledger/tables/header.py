@@ -24,6 +24,11 @@ class Header(NamedTuple):
     known_indexes: list[int]  # Of the names that the request knows.
     is_comment: bool
 
+    @property
+    def has_ambiguous_mark(self) -> bool:
+        """Whether "#" may be a comment mark, or the name of the first column."""
+        return self.is_comment and self.names[:1] == [""] and len(self.names) > 1
+
     def resembles_row(self, fields: Sequence[str], row: Sequence[str]) -> bool:
         """Return whether `fields` has a number in each known column in which `row` has one."""
         indexes = self.list_numeric_indexes(row)

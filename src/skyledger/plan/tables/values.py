@@ -29,8 +29,10 @@ _FORMATTED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+|\d{1,3}(?:[,'\s]\d{3})+
 # Neither matches leading zeros, long digit strings or a bare exponent, which occur in checksums.
 _PLAIN_INTEGER = re.compile(r"[+-]?(?:0|[1-9][0-9]{0,18})")
 _PLAIN_NUMBER = re.compile(
-    _PLAIN_INTEGER.pattern + r"(?:\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?|[eE][+-][0-9]{1,2})?"
+    _PLAIN_INTEGER.pattern
+    + r"(?:\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?|[eE][+-][0-9]{1,2})?|[+-]?\.[0-9]+(?:[eE][+-]?[0-9]{1,2})?"
 )
+_INFINITY = re.compile(r"[+-]?inf(?:inity)?", re.IGNORECASE)
 _ANGLE_LIMITS = {"ra": 360, "dec": 90, "rotation": 360}
 _MIN_MJD, _MAX_MJD = 1000, 200_000
 _MJD_EPOCH = datetime(1858, 11, 17, tzinfo=UTC)
@@ -169,7 +171,8 @@ def convert_to_scalars(table: Table, column: Column) -> Sequence[Any]:
         return [text and int(text) for text in texts]
     if table.delimiter != ",":
         texts = [text and text.replace(",", ".") for text in texts]
-    if all(_PLAIN_NUMBER.fullmatch(text) and _is_storable(text) for text in texts if text):
+    texts = [None if text and _INFINITY.fullmatch(text) else text for text in texts]
+    if any(texts) and all(_PLAIN_NUMBER.fullmatch(text) and _is_storable(text) for text in texts if text):
         return [text and _parse_exact_number(text) for text in texts]
     table.check_credentials(column)
     return [text or None for text in column.values]

@@ -1,0 +1,35 @@
+import asyncio
+import os
+import signal
+from unittest import mock
+
+from skyledger.cli import submit
+
+CAMPAIGN = 'name = "dr2"\n[exposures.synthetic]\ncount = 1\n[pipeline.synthetic]\n'
+
+
+def test_sigterm_cancels_a_submission_so_that_it_can_undo_its_pause(run_command, tmp_path):
+    async def wait_for_signal(*_):
+        try:
+            os.kill(os.getpid(), signal.SIGTERM)
+            await asyncio.sleep(1)
+            return 0
+        except asyncio.CancelledError:
+            undo_pause()
+            raise
+
+    undo_pause, client = mock.Mock(), mock.AsyncMock()
+    client.build_submission.return_value = mock.Mock(**{"spec.reuse": None}), b""
+    replacements = {
+        "commit_submission": wait_for_signal,
+        "run_as_operator": lambda _path, _site, operation: asyncio.run(operation(client)),
+        "read_ancestry": mock.AsyncMock(return_value=submit.Ancestry()),
+    }
+    (path := tmp_path / "campaign.toml").write_text(CAMPAIGN)
+    previous_handler = signal.signal(signal.SIGTERM, lambda *_: None)
+    try:
+        with mock.patch.multiple(submit, **replacements):
+            result = run_command("submit", path, "--supersede")
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+    assert (result.exit_code, undo_pause.call_count) == (143, 1), result.stderr
