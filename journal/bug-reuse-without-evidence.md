@@ -54,8 +54,10 @@ An independent tester (a model) of reuse found these. `test_path_columns.py` and
 **Cost.** A column of directories, as in `{row.directory}/raw.fits`, needs `unchecked_inputs` if the stage may read it.
 By reading, two cases remain: such a literal in a shell script or settings file, and an id column that `keep_columns` omits.
 
-These stay open, with scripts in `tests/known_bugs/known`. The causes come from reading.
+The fix also caused three faults that 8131c54 lacks.
 
-| Script | Cause | Suggested fix |
+| How it showed | Cause | Fix |
 | --- | --- | --- |
-| `unrelated_file_prevents_reuse.py`: a rotated `token_file`, or a raw file added to a parameter's directory, reruns all images. 8131c54 reused them | `DataFinder` describes credential files, and drops templates that start with a placeholder | Omit credential references and the paths of declared columns |
+| A worker never loaded the pipeline if a parameter named a hung mount | Reading undeclared files had no timeout | After 20 s without a returning system call, the stage has no digest. A limit on the total would cost slow filesystems their reuse |
+| A rotated `token_file` reran all images | The digest had credential files | It omits those that a credential's key names, and private ones with such a name |
+| A raw file that arrives in a parameter's directory reruns all images, although `{row.path}` is declared | The directory's files are in the digest | **Open** (`tests/known_bugs/known/unrelated_file_prevents_reuse.py`). No row names the new file, so it cannot be told from a new flat that jobs find there. `unchecked_inputs` states the difference |

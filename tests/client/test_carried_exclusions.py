@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from pyroaring import BitMap
 
-from skyledger.client.carried_exclusions import carry_exclusions
+from skyledger.client.carried_exclusions import DistantPredecessor, carry_exclusions
 from skyledger.client.selection import JobFilter, select_jobs
 from skyledger.config.campaign import load_campaign
 from skyledger.plan.builder import build_plan
@@ -42,15 +42,16 @@ def build_campaign(tmp_path):
     return write_and_plan
 
 
-def carry_jobs(earlier, job_filter, successor):
+def carry_jobs(earlier, job_filter, successor, intermediate=None):
     job_sets = [
         JobSet(block, jobs.serialize()) for block, jobs in select_jobs(earlier.plan, job_filter, None).items()
     ]
     record = AuditRecord(0.0, "lyra", "operator", "clouds", ExcludeJobs(job_sets))
     records = SimpleNamespace(actions=[record], spec=earlier.config)
-    carried = carry_exclusions(
-        [(records, PlanExpander(earlier.plan))], PlanExpander(successor.plan), successor.config
-    )
+    predecessors, distant = [(records, PlanExpander(earlier.plan))], []
+    if intermediate:
+        distant = [DistantPredecessor(*predecessors.pop(), [PlanExpander(intermediate.plan)])]
+    carried = carry_exclusions(predecessors, PlanExpander(successor.plan), successor.config, distant)
     return {item.block: BitMap.deserialize(item.jobs) for record in carried for item in record.action.jobs}
 
 
@@ -129,3 +130,12 @@ def test_excluded_patch_follows_its_area_to_another_order(build_campaign):
         carry_jobs(coarse, large, build_campaign(patch_order=9))
     with pytest.raises(InputError, match=AMBIGUITY):
         carry_jobs(fine, JobFilter(patches=small.patches[:1]), coarse)
+
+
+def test_distant_exclusion_applies_only_to_jobs_that_the_later_campaign_lacked(build_campaign):
+    campaign, job_filter = build_campaign(), JobFilter([("1", None)])
+    assert carry_jobs(campaign, job_filter, campaign, campaign) == {}
+    reduced = build_campaign(rows=["2,21"])
+    assert carry_jobs(campaign, job_filter, campaign, reduced) == select_jobs(campaign.plan, job_filter, None)
+    with pytest.raises(InputError, match=CHANGE):
+        carry_jobs(campaign, job_filter, build_campaign(rows=["1,20.01", "2,21"]), reduced)

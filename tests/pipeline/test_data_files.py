@@ -1,6 +1,7 @@
 """The environment digest changes with the undeclared files that a stage names (R18.1)."""
 
 import os
+import threading
 
 import pytest
 
@@ -123,3 +124,40 @@ def test_final_digits_of_a_digest_depend_only_on_software(installation, monkeypa
     assert data_digest != digest and data_digest[-16:] == digest[-16:]
     installation.write_files({"lib/gains/values.py": "GAIN = 2"})
     assert installation.measure_stage(FUNCTION).digest[-16:] != digest[-16:]
+
+
+@pytest.mark.parametrize(
+    ("key", "name", "mode", "is_covered"),
+    [
+        ("token_file", "access", 0o644, False),
+        ("source", "api_key.txt", 0o600, False),
+        ("source", "token.json", 0o644, True),
+        ("psf_signature_file", "psf.txt", 0o600, True),
+    ],
+)
+def test_digest_omits_a_rotated_credential(installation, key, name, mode, is_covered):
+    (path := installation.root / "flats" / name).write_text("first")
+    path.chmod(mode)
+    stage = FUNCTION | {"parameters": {key: str(path)}}
+    digest = installation.measure_stage(stage).digest
+    path.write_text("second")
+    assert digest and (installation.measure_stage(stage).digest != digest) == is_covered
+
+
+@pytest.mark.parametrize("function_name", ["stat", "scandir"])
+def test_hung_mount_gives_no_digest(installation, monkeypatch, caplog, function_name):
+    def block_on_mount(path, *arguments, **options):
+        if str(path).startswith(directory):
+            has_ended.wait(5)
+        return function(path, *arguments, **options)
+
+    directory, function, has_ended = (
+        f"{installation.root}/flats",
+        getattr(os, function_name),
+        threading.Event(),
+    )
+    monkeypatch.setattr("skyledger.pipeline.environment.data_files.MOUNT_TIMEOUT_S", 0.5, raising=False)
+    monkeypatch.setattr(os, function_name, block_on_mount)
+    assert installation.measure_stage(FUNCTION | {"parameters": {"root": directory}}).digest == ""
+    assert f"cannot read {directory}" in caplog.text
+    has_ended.set()

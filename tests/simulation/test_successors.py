@@ -236,6 +236,25 @@ async def test_exclusions_carry_over_by_key_and_void_an_earlier_submission(clust
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("keep_exclusions", [None, False])
+def test_exclusion_applies_to_a_row_that_was_dropped_and_restored(keep_exclusions) -> None:
+    @simulate_cluster(**FAST)
+    async def run_script(cluster):
+        images = list_exposure_images(plan := await start_first_campaign(cluster))
+        full_plan, reduced_plan = build_variant_plan(cluster), build_variant_plan(cluster, [EXPOSURE])
+        await cluster.operators[LYRA].commit_action("a", describe_exclusion(plan, images), "clouds")
+        await run_campaign(cluster, "b", reduced_plan, reuse_from="a", keep_exclusions=keep_exclusions)
+        await run_campaign(cluster, "c", reduced_plan, reuse_from="b")
+        for name, parent in ("dc", "ed"):
+            await run_campaign(cluster, name, full_plan, reuse_from=parent)
+            rows = read_accepted_rows(cluster.monitor.files, cluster.campaign)
+            excluded_jobs = {key for key, row in rows.items() if row["exclusion_reason"] == "clouds"}
+            assert excluded_jobs == (set() if keep_exclusions is False else images)
+
+    run_script()
+
+
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_successor_deletes_only_its_own_packs(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)

@@ -1,13 +1,15 @@
 """Reads the campaigns that a new one reuses or supersedes."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
+from skyledger.client.carried_exclusions import DistantPredecessor
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
 from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.config.campaign import CampaignConfig
+from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.operator import CLOSED_STATES, CampaignListing
 from skyledger.protocol.records import CampaignSpec
@@ -36,7 +38,41 @@ async def read_ancestry(client: OperatorClient, config: CampaignConfig, *, super
         if supersedes and campaign.state not in CLOSED_STATES and name != config.name:
             superseded = sources.get(name) or await _read_ancestor(client, name)
     rejections = await _read_rejections(client, config, campaigns, sources)
-    return Ancestry(list(sources.values()), superseded, rejections, len(campaigns) if sources else 0)
+    known = sources | ({superseded.name: superseded} if superseded else {})
+    predecessors = (
+        [] if config.keep_exclusions is False else [*names[:1], *([superseded.name] if superseded else [])]
+    )
+    return Ancestry(
+        list(sources.values()),
+        superseded,
+        rejections,
+        len(campaigns) if sources else 0,
+        distant_predecessors=await _read_distant_predecessors(client, campaigns, predecessors, known),
+    )
+
+
+async def _read_distant_predecessors(
+    client: OperatorClient,
+    campaigns: Mapping[str, CampaignListing],
+    predecessors: Sequence[str],
+    known: Mapping[str, Ancestor],
+) -> list[DistantPredecessor]:
+    """A campaign stores no exclusion for a job that it lacks, so a restored row needs an earlier one's."""
+    ancestors, distant_predecessors = dict(known), []
+    # By campaign: the later ones through which its exclusions pass.
+    paths: dict[str, tuple[str, ...]] = dict.fromkeys(predecessors, ())
+    for name in filter(paths.__contains__, reversed(list(campaigns))):
+        records = known[name].records if name in known else await client.get_records(name)
+        if paths[name] and list_operator_exclusions(records.actions):
+            for item in (name, *paths[name]):
+                ancestors[item] = ancestors.get(item) or await _read_ancestor(client, item)
+            later_plans = [ancestors[item].expander for item in paths[name]]
+            distant_predecessors.append(DistantPredecessor(*ancestors[name], later_plans))
+        if not (keys := records.spec.succession_keys) or keys.keep_exclusions is not False:
+            superseded = [item.name for item in campaigns.values() if item.superseded_by == name]
+            for earlier in (*campaigns[name].sources[:1], *superseded):
+                paths.setdefault(earlier, (*paths[name], name))
+    return distant_predecessors
 
 
 async def _read_rejections(

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -29,10 +30,19 @@ _AMBIGUITY_MESSAGE = (
 )
 
 
+class DistantPredecessor(NamedTuple):
+    """A predecessor's predecessor. Its exclusions carry over for the jobs that `later_plans` all lack."""
+
+    records: CampaignRecords
+    expander: PlanExpander
+    later_plans: Sequence[PlanExpander]
+
+
 def carry_exclusions(
     predecessors: Sequence[tuple[CampaignRecords, PlanExpander]],
     expander: PlanExpander,
     config: CampaignConfig,
+    distant_predecessors: Sequence[DistantPredecessor] = (),
 ) -> list[AuditRecord]:
     """Return the exclusions with their jobs renumbered. Raise `InputError` if one may be obsolete."""
     carried, changes, ambiguities = [], [], []
@@ -40,14 +50,19 @@ def carry_exclusions(
     rerun_ids = [
         item for rule in config.list_rerun_rules() if rule.stage == "image" for item in rule.exposures
     ]
-    for records, earlier in reversed(predecessors):  # The latest exclusion refers to the latest row.
+    # The latest exclusion refers to the latest row.
+    nearest = [DistantPredecessor(records, earlier, ()) for records, earlier in reversed(predecessors)]
+    for records, earlier, later_plans in (*nearest, *distant_predecessors):
         resolver = RenameResolver(matcher := PlanMatcher(earlier, expander))
+        later_matchers = [PlanMatcher(expander, later) for later in later_plans]
         for record, action in list_operator_exclusions(records.actions):
             jobs_by_block: defaultdict[int, BitMap] = defaultdict(BitMap)
             changed_ids, changed_patches = set(), set()
             matches, ambiguous_names = _match_jobs(matcher, resolver, action, rerun_ids)
             for block, (jobs, changed_jobs) in matches.items():
                 jobs -= seen_jobs[block]
+                for later in later_matchers:
+                    jobs -= _find_paired_jobs(later, block, jobs)
                 seen_jobs[block] |= jobs
                 jobs_by_block[block] |= jobs - changed_jobs if config.keep_exclusions == "unchanged" else jobs
                 if config.keep_exclusions is None and (indexes := list(jobs & changed_jobs)):
@@ -59,7 +74,7 @@ def carry_exclusions(
             for kind, keys in (("exposure", changed_ids), ("patch", changed_patches)):
                 if keys:
                     changes.append(f"{kind} {', '.join(map(str, sorted(keys)))}: {record.reason!r}")
-            if ambiguous_names and config.keep_exclusions != "unchanged":
+            if ambiguous_names and not later_plans and config.keep_exclusions != "unchanged":
                 ambiguities.append(f"{', '.join(ambiguous_names)} of {records.spec.name}: {record.reason!r}")
             if job_sets := [
                 JobSet(block, serialize_jobs(jobs)) for block, jobs in jobs_by_block.items() if jobs
@@ -74,6 +89,11 @@ def carry_exclusions(
     ]:
         raise InputError("\n".join(problems))
     return carried
+
+
+def _find_paired_jobs(matcher: PlanMatcher, block: int, jobs: BitMap) -> BitMap:
+    pairs = matcher.pair_jobs(block, np.array(jobs.to_array(), np.int64)) if jobs else {}
+    return BitMap.union(BitMap(), *(BitMap(item.jobs) for item in pairs.values()))
 
 
 def _match_jobs(

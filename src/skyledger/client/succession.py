@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skyledger.client.carried_exclusions import carry_exclusions
+from skyledger.client.carried_exclusions import DistantPredecessor, carry_exclusions
 from skyledger.config.campaign import CampaignConfig
 from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.plan.expansion import PlanExpander
@@ -53,6 +53,7 @@ class Ancestry:
     campaign_count: int = 0  # The number of campaigns that `rejections` covers.
     # Columns that locate files without a recorded digest. Any one prevents the reuse of image results.
     undeclared_columns: Sequence[str] = ()
+    distant_predecessors: Sequence[DistantPredecessor] = ()  # Those with exclusions, nearest first.
 
     @property
     def base_shards(self) -> Shards | None:
@@ -86,7 +87,7 @@ class Ancestry:
         predecessors = list({ancestor.name: ancestor for ancestor in ancestors if ancestor}.values())
         return Succession(
             supersedes=self.superseded.name if self.superseded else None,
-            exclusions=carry_exclusions(predecessors, PlanExpander(plan), config),
+            exclusions=carry_exclusions(predecessors, PlanExpander(plan), config, self.distant_predecessors),
             exclusion_counts={
                 item.name: len(list_operator_exclusions(item.records.actions)) for item in predecessors
             },

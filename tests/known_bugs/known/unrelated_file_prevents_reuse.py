@@ -1,9 +1,8 @@
 #!/usr/bin/env python
 """A successor must reuse results whose code, software and inputs are unchanged, as 8131c54 does.
 
-By default the raw files are declared as `{row.path}`, a parameter names their directory, and another raw file
-arrives. With `--token`, the file that the parameter `token_file` names gets a new credential. `--control`
-changes no file.
+The raw files are declared as `{row.path}`, a parameter names their directory, and another raw file arrives.
+`--control` changes no file.
 """
 
 from reuse_support import run_successor, run_variants, write_calibration
@@ -27,10 +26,4 @@ def check_added_raw_file(cluster, name):
     return check_reuse(cluster, name, "raw/7", image=image)
 
 
-def check_token(cluster, name):
-    (path := cluster.write_file("credentials/token", "first value")).chmod(0o600)
-    write_calibration(cluster, 'b"1"')
-    return check_reuse(cluster, name, "credentials/token", image=f'parameters.token_file = "{path}"')
-
-
-run_variants({"raw": check_added_raw_file, "token": check_token}, "all jobs reused")
+run_variants({"raw": check_added_raw_file}, "all jobs reused")

@@ -7,11 +7,14 @@ import hashlib
 import os
 import re
 import stat
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import partial
 from itertools import islice
 from pathlib import Path
+from typing import TypeVar
 
 from skyledger.config.command import expand_placeholders
+from skyledger.config.credentials import find_named_credential
 from skyledger.pipeline.command_files import list_files
 from skyledger.pipeline.environment import references
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
@@ -20,7 +23,11 @@ from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.system.blocked_calls import call_with_idle_timeout
 
+T = TypeVar("T")
+
+MOUNT_TIMEOUT_S = 20.0
 MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
 MAX_HASHED_BYTES = 1 << 16  # A larger file counts by its size and modification time.
 _SYSTEM_PATH = re.compile(r"/(dev|proc|sys|run|s?bin|lib\w*|usr/(s?bin|lib\w*))(/|$)|/((var/)?tmp|usr|etc)?$")
@@ -28,6 +35,7 @@ _SYSTEM_PATH = re.compile(r"/(dev|proc|sys|run|s?bin|lib\w*|usr/(s?bin|lib\w*))(
 _OUTPUT_NAME = re.compile(r"(?<![a-z])(log|out|output|tmp|temp)(s|dir|file)?(?![a-z])", re.IGNORECASE)
 # Matches a path, with any expression that it continues, as in f"{root}/data" and root + "/data".
 _PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w./+@~-]*)""")
+_PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
 
 
@@ -47,16 +55,25 @@ class DataFinder:
         self._settings = [*_iterate_strings(parameters), *map(expand_template, self._stage.command or ())]
         templates = (path for item in self._stage.external_inputs.values() for path in item.list_paths())
         self._declared_patterns = [item for item in map(expand_template, templates) if item.startswith("/")]
+        self._credential_paths = _find_credential_paths(parameters)
         self._setting_references = _parse_text("\n".join(self._settings))
         # The stage's own files and settings name these variables.
         self.variable_names = self._setting_references.variable_names.union(
             *(found.variable_names for _, found in self._sources)
         )
 
+    def check_mounts(self) -> None:
+        """Raise `OpaqueEnvironmentError` if a named path hangs. Call it before searching for programs."""
+        words = self._setting_references.words.union(*(found.words for _, found in self._sources))
+        for path in set(_resolve_paths([*self._settings, *words])):
+            if not (_SYSTEM_PATH.match(str(path)) or self._is_unchecked(path)):
+                _read_mount(path, partial(os.path.exists, path))
+
     def describe_files(
         self, variables: Mapping[str, str], software_paths: Collection[str]
     ) -> dict[str, list[str]]:
         """Return lines for the digest, by named path. Raises `OpaqueEnvironmentError`."""
+        self._credential_paths |= _find_credential_paths(variables)
         values = {
             name: value.split(os.pathsep)
             for name, value in variables.items()
@@ -74,20 +91,29 @@ class DataFinder:
         for root, name in names.items():
             if _SYSTEM_PATH.match(str(root)) or _OUTPUT_NAME.search(root.name) or self._is_unchecked(root):
                 continue
-            paths = list(islice(_iterate_files(root), MAX_DATA_FILES + 1))
-            if len(paths) > MAX_DATA_FILES:
-                if root in required_paths and not self._has_other_evidence(root, software_paths):
-                    raise OpaqueEnvironmentError(
-                        f"{root} has over {MAX_DATA_FILES} files; declare those that jobs read in "
-                        "external_inputs, or list the directory in unchecked_inputs if they never change"
-                    )
-            elif lines := [
+            if lines := _read_mount(
+                root,
+                partial(self._describe_root, root, name, software_paths, is_required=root in required_paths),
+            ):
+                descriptions[str(root)] = lines
+        return descriptions
+
+    def _describe_root(
+        self, root: Path, name: str, software_paths: Collection[str], *, is_required: bool
+    ) -> list[str]:
+        paths = list(islice(_iterate_files(root), MAX_DATA_FILES + 1))
+        if len(paths) <= MAX_DATA_FILES:
+            return [
                 f"{name}{str(path).removeprefix(str(root))} {_describe_file(path)}"
                 for path in paths
                 if str(path) not in software_paths and self._is_undeclared_input(path, root)
-            ]:
-                descriptions[str(root)] = lines
-        return descriptions
+            ]
+        if is_required and not self._has_other_evidence(root, software_paths):
+            raise OpaqueEnvironmentError(
+                f"{root} has over {MAX_DATA_FILES} files; declare those that jobs read in "
+                "external_inputs, or list the directory in unchecked_inputs if they never change"
+            )
+        return []
 
     def _find_literal_paths(self) -> dict[Path, str]:
         """Return the paths in the stage's files, each with a name that is independent of their location."""
@@ -118,12 +144,43 @@ class DataFinder:
             or self._is_unchecked(path)
             or os.path.realpath(path) in self._code_paths
             or is_declared
+            or self._is_credential(path)
         )
+
+    def _is_credential(self, path: Path) -> bool:
+        """Credentials are rotated. Data may have a name like `token.json`, so the file must be private."""
+        if any(map(path.is_relative_to, self._credential_paths)):
+            return True
+        has_name = path.name in (".netrc", ".pgpass") or _names_credential(path.stem)
+        return has_name and not path.stat().st_mode & stat.S_IROTH
 
     def _has_other_evidence(self, root: Path, software_paths: Iterable[str]) -> bool:
         """Whether `root` is an installation prefix, or the location of declared external inputs."""
         paths = (*software_paths, *self._declared_patterns)
         return os.path.isdir(root / "bin") or any(path.startswith(str(root).rstrip("*")) for path in paths)
+
+
+def _read_mount(path: Path, read: Callable[[], T]) -> T:
+    """A worker must load the pipeline even if a mount hangs, because its jobs may not need it."""
+    try:
+        return call_with_idle_timeout(read, MOUNT_TIMEOUT_S)
+    except TimeoutError as error:
+        raise OpaqueEnvironmentError(f"cannot read {path}: {error}") from error
+
+
+def _names_credential(name: str) -> bool:
+    return find_named_credential(_PATH_SUFFIX.sub("", name), "value") is not None
+
+
+def _find_credential_paths(settings: Mapping[str, object]) -> set[Path]:
+    """Return the paths under keys such as `token_file`, at any depth."""
+    paths: set[Path] = set()
+    for name, value in settings.items():
+        if isinstance(value, dict):
+            paths |= _find_credential_paths(value)
+        elif isinstance(value, str) and _names_credential(name):
+            paths.update(_resolve_paths([value]))
+    return paths
 
 
 def _parse_file(path: Path) -> References:

@@ -117,10 +117,8 @@ def _measure_stage(
     if not spec.code_digest:
         return Environment(labels if stage.environment else [f"python {platform.python_version()}"], groups)
     try:
-        finder, data_finder = (
-            _find_software(spec, stage_name, directory, index),
-            DataFinder(spec, stage_name, directory),
-        )
+        (data_finder := DataFinder(spec, stage_name, directory)).check_mounts()
+        finder = _find_software(spec, stage_name, directory, index)
         names = finder.variable_names | data_finder.variable_names
         variables = select_variables({name for name in names if f"env.{name}" not in stage.unchecked_inputs})
         data_files = data_finder.describe_files(variables, finder.list_paths())
