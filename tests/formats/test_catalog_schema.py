@@ -4,6 +4,7 @@ import re
 
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.catalog_schema import convert_leaf, extract_schema
@@ -42,10 +43,9 @@ def test_converted_leaf_equals_one_written_with_the_schema(actual, expected):
     ("actual", "expected", "metadata", "message"),
     [
         ({"a": [1]}, {"b": [1]}, {}, "column 'a' is unexpected; column 'b' is missing"),
-        ({"a": [1.5]}, {"a": [1]}, {}, "column 'a' has type double, expected int64"),
-        ({"a": [float("nan")]}, {"a": [1]}, {}, "has type double"),
+        ({"a": [1.5]}, {"a": [2**53 + 1]}, {}, "column 'a' has type double, expected int64"),
+        ({"a": [[float("nan")]]}, {"a": [[None, -(2**60)]]}, {}, "has type list<element: double>"),
         ({"a": [2**53 + 1]}, {"a": [1.0]}, {}, "has type int64"),
-        ({"a": [0.1]}, {"a": pa.array([1], pa.float32())}, {}, "has type double, expected float"),
         ({"a": [[None]]}, {"a": pa.array([[[1]]], REQUIRED_LISTS)}, {}, "column 'a' has null list items"),
         ({"a": ["1"]}, {"a": [1]}, {}, "has type string"),
         ({"a": [1]}, {"a": [1]}, {"unit": "nJy"}, "has unit None, expected 'nJy'"),
@@ -55,6 +55,41 @@ def test_converted_leaf_equals_one_written_with_the_schema(actual, expected):
 def test_inexact_conversion_names_the_columns(actual, expected, metadata, message):
     with pytest.raises(ValueError, match=re.escape(message)):
         convert_leaf(build_leaf(actual), extract_schema(build_leaf(expected, metadata), 0))
+
+
+@pytest.mark.parametrize(
+    ("actual", "expected"),
+    [
+        ([1.5], [1]),
+        ([float("nan")], [1]),
+        ([1e17], [1]),
+        ([0.1], pa.array([1], pa.float32())),
+        ([2**60], pa.array([1], pa.int8())),
+        ([-1], pa.array([1], pa.uint64())),
+        ([[1.5]], [[1]]),
+    ],
+)
+def test_wider_column_keeps_its_type_unless_an_earlier_build_fixed_the_schema(actual, expected):
+    schema = extract_schema(build_leaf({"a": expected, "b": ["x"]}), 0)
+    leaf = build_leaf({"b": ["x"], "a": actual})
+    assert convert_leaf(leaf, schema) == build_leaf({"a": actual, "b": ["x"]})
+    if actual != [1e17]:
+        with pytest.raises(ValueError, match="column 'a' has type"):
+            convert_leaf(leaf, replace(schema, compatibility_digest=b""))
+
+
+@pytest.mark.parametrize(
+    ("columns", "is_compatible"),
+    [
+        ({"b": [[1]], "a": [1.5]}, True),
+        ({"a": [2**60], "b": [[1.5]]}, False),
+        ({"a": ["1"], "b": [[1.5]]}, False),
+        ({"a": [1]}, False),
+    ],
+)
+def test_only_order_and_small_numbers_may_differ_between_shards(columns, is_compatible):
+    schema = extract_schema(build_leaf({"a": [1.0], "b": [[1.5]]}), 0)
+    assert extract_schema(build_leaf(columns), 1).is_compatible(schema) == is_compatible
 
 
 @pytest.mark.parametrize("value", [None, []])

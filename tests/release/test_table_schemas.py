@@ -1,16 +1,25 @@
 """A table whose leaves differ in schema is refused, or exports with its jobs' values and verifies."""
 
 import asyncio
+import dataclasses
+import io
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import requests
+from astropy.io.votable import parse_single_table
 
+from skyledger.formats.numeric_types import list_large_integer_columns
+from skyledger.formats.rows_header import TableSummary
+from skyledger.plan.healpix import compute_centers
 from skyledger.release import building
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import ReleaseRefusedError
-from tests.release.campaigns import TableCampaign
+from tests.release.campaigns import PATCH_ORDER, FakeCampaign, TableCampaign
+from tests.release.servers import serve_release
 
 REQUIRED_FLOAT = pa.field("element", pa.float64(), nullable=False)
 REQUIRED_LIST = pa.field("element", pa.list_(pa.float64()), nullable=False)
@@ -112,3 +121,65 @@ def test_maps_that_differ_in_nullability_are_refused(build_campaign):
     campaign = build_campaign(*(build_dependent_table(fluxes=column) for column in MAP_COLUMNS))
     with pytest.raises(ReleaseRefusedError, match=r"no common schema.*fluxes: map.*not null"):
         asyncio.run(publish_release(campaign))
+
+
+def build_mixed_campaign(plan, integer):
+    """Odd patches have an integer `flux`, integer positions and another column order."""
+
+    class MixedCatalogs(TableCampaign):
+        def make_catalog(self, patch):
+            table = FakeCampaign.make_catalog(self, patch)[:1].select(["ra", "dec"])
+            values = (
+                {"curve": [[1, 2]], "flux": [integer]} if patch % 2 else {"flux": [1.5], "curve": [[0.5]]}
+            )
+            if patch % 2:
+                table = pa.table(
+                    [
+                        np.ravel(item).round().astype(int)
+                        for item in compute_centers(np.array([patch]), PATCH_ORDER)
+                    ],
+                    ["ra", "dec"],
+                )[: len(table)]
+            for name, column in values.items():
+                table = table.append_column(name, pa.array(column)[: len(table)])
+            return table
+
+        def make_forced_table(self, patch, catalog):
+            return build_dependent_table()[: len(catalog)]
+
+        def make_patch_outcomes(self, shard):
+            outcomes = super().make_patch_outcomes(shard)
+            catalogs = map(self.make_catalog, outcomes.provenance.patch)
+            summaries = (
+                (TableSummary(large_integer_columns=list_large_integer_columns(table)), TableSummary())
+                for table in catalogs
+            )
+            provenance = dataclasses.replace(
+                outcomes.provenance, table_summaries=np.fromiter(summaries, object)
+            )
+            return dataclasses.replace(outcomes, provenance=provenance)
+
+    return MixedCatalogs(plan)
+
+
+def test_integers_and_floats_are_published_as_floats(table_campaign, tmp_path):
+    campaign = build_mixed_campaign(table_campaign.plan, 2**53)
+    directory = campaign.publish_and_export(tmp_path / "release")
+    assert verify_release(directory).problems == []
+    expected = {
+        (row["ra"], row["dec"], row["flux"]) for table in campaign.catalogs for row in table.to_pylist()
+    }
+    assert {flux for *_, flux in expected} == {1.5, 2**53}
+    rows = pq.read_table(directory / "catalog/dataset").to_pylist()
+    assert {(row["ra"], row["dec"], row["flux"]) for row in rows} == expected
+    assert {(row["ra"], row["dec"]) for row in read_rows(directory)} == {row[:2] for row in expected}
+    with serve_release(directory) as url:
+        for ra, dec, flux in expected:
+            reply = requests.get(f"{url}/cone?RA={ra}&DEC={dec}&SR=0.001&COLUMNS=flux")
+            (row,) = parse_single_table(io.BytesIO(reply.content)).array
+            assert (row["ra"], row["dec"], row["flux"]) == (ra, dec, flux)
+
+
+def test_integer_that_a_float_would_round_refuses_the_release(table_campaign):
+    with pytest.raises(ReleaseRefusedError, match=r"flux: .*beyond 2\^53.*catalog_columns"):
+        asyncio.run(publish_release(build_mixed_campaign(table_campaign.plan, 2**53 + 1)))

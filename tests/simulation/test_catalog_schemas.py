@@ -58,30 +58,59 @@ async def test_later_catalogs_are_converted_or_fail_until_an_update(cluster: Sim
     await cluster.finish_campaign()
 
 
-@simulate_cluster(policy=Policy(fence_after_s=3600), shares=(25, 25, 50), pipeline={"job_seconds": 0.1})
-async def test_isolated_site_works_on_and_redoes_blocks_of_another_schema(cluster: SimulatedCluster) -> None:
+async def run_isolated_site(cluster: SimulatedCluster, isolated_columns, columns) -> None:
+    """Northmoor seals a shard with `isolated_columns`, and then the other sites fix the ledger's schema."""
+
     async def set_site_pauses(*sites: str, is_paused: bool) -> None:
         for site in sites:
             await cluster.operators[site].set_site_pause(is_paused=is_paused)
 
-    cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)
-    cluster.pipeline.build_columns = lambda job: {"flux": [1]}
+    cluster.pipeline.build_columns = lambda job: isolated_columns
     await start_campaign(cluster, done_job_count=1)
     await set_site_pauses(LYRA, WESTHAVEN, is_paused=True)
     await cluster.wait_until(lambda: get_site_campaign(cluster, NORTHMOOR).state.has_plan, "it has the plan")
     cluster.isolate_site(NORTHMOOR)
     await cluster.wait_until(get_site_campaign(cluster, NORTHMOOR).find_sealed_schema, "a shard is sealed")
     await set_site_pauses(NORTHMOOR, is_paused=True)
-    cluster.pipeline.build_columns = lambda job: {"flux": [1.5]}
+    cluster.pipeline.build_columns = lambda job: columns
     await set_site_pauses(LYRA, WESTHAVEN, is_paused=False)
     await cluster.wait_until(
         lambda: get_site_campaign(cluster, LYRA).ledger.catalog_schema, "a schema is fixed"
     )
-    cluster.pipeline.build_columns = lambda job: {"flux": [1]}
     cluster.heal_site(NORTHMOOR)
     await set_site_pauses(NORTHMOOR, is_paused=False)
     await cluster.finish_campaign()
+
+
+simulate_isolation = simulate_cluster(
+    policy=Policy(fence_after_s=3600), shares=(25, 25, 50), pipeline={"job_seconds": 0.1}
+)
+
+
+@simulate_isolation
+async def test_isolated_site_works_on_and_redoes_blocks_of_another_schema(cluster: SimulatedCluster) -> None:
+    cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)
+    await run_isolated_site(cluster, {"flux": ["high"]}, {"flux": [1.5]})
     assert MoveReason.SCHEMA in list_move_reasons(cluster)
+
+
+@simulate_isolation
+async def test_another_order_or_numeric_type_revokes_no_block(cluster: SimulatedCluster) -> None:
+    await run_isolated_site(cluster, {"flux": [1], "band": ["r"]}, {"band": ["r"], "flux": [1.5]})
+    assert MoveReason.SCHEMA not in list_move_reasons(cluster)
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_later_fractions_widen_the_first_shards_integers(cluster: SimulatedCluster) -> None:
+    cluster.pipeline.build_columns = lambda job: {"flux": [1]}
+    await cluster.submit_campaign()
+    await cluster.operators[NORTHMOOR].set_site_pause(is_paused=True)
+    await cluster.wait_until(
+        lambda: get_site_campaign(cluster, LYRA).ledger.catalog_schema, "a schema is fixed"
+    )
+    cluster.pipeline.build_columns = lambda job: {"flux": [1.5]}
+    await cluster.operators[NORTHMOOR].set_site_pause(is_paused=False)
+    await cluster.finish_campaign()
 
 
 @pytest.mark.slow

@@ -1,6 +1,7 @@
-"""Converts a finished leaf to the schema of other leaves, if that changes no value."""
+"""Converts a finished leaf to the schema of other leaves, or to a wider one, if that changes no value."""
 
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Collection, Mapping
 
 import pyarrow as pa
 import xxhash
@@ -11,6 +12,13 @@ from skyledger.formats.catalog import (
     format_schema,
     read_leaf_schema,
     rewrite_leaf,
+)
+from skyledger.formats.numeric_types import (
+    has_large_integer,
+    is_subtype,
+    list_large_integer_columns,
+    promote_types,
+    replace_numeric_types,
 )
 from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES, CatalogSchema
 from skyledger.tables.arrow import get_column_metadata
@@ -30,11 +38,31 @@ def extract_schema(leaf: bytes, schema_id: int) -> CatalogSchema:
     encoded = bytes(schema.serialize())
     if len(encoded) > MAX_CATALOG_SCHEMA_BYTES:
         raise ValueError(f"the schema has {len(encoded)} bytes; the limit is {MAX_CATALOG_SCHEMA_BYTES}")
-    return CatalogSchema(schema_id, encoded, xxhash.xxh3_64_digest(format_schema(schema).encode()))
+    large_columns = list_large_integer_columns(decode_table(leaf))
+    compatibility_digest = xxhash.xxh3_64_digest(format_compatible_schema(schema, large_columns).encode())
+    return CatalogSchema(schema_id, encoded, hash_schema(schema), compatibility_digest, large_columns)
+
+
+def hash_schema(schema: pa.Schema) -> bytes:
+    return xxhash.xxh3_64_digest(format_schema(schema).encode())
+
+
+def format_compatible_schema(schema: pa.Schema, large_columns: Collection[str] = ()) -> str:
+    """Return equal text for schemas that differ only in their order, or in the types of small numbers."""
+    columns = (
+        f"{format_column(field)} (large)"
+        if field.name in large_columns
+        else format_column(field.with_type(replace_numeric_types(field.type)))
+        for field in schema
+    )
+    return ", ".join(sorted(columns))
 
 
 def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
-    """Return `leaf` with `schema`. A `ValueError` names the columns that differ."""
+    """Return `leaf` with `schema`. A `ValueError` names the columns that differ.
+
+    A numeric column that does not fit keeps its type, if publication can widen both.
+    """
     expected, actual = pa.ipc.read_schema(pa.py_buffer(schema.columns)), read_leaf_schema(leaf)
     table = decode_table(leaf)
     errors = [f"column {name!r} is unexpected" for name in actual.names if expected.get_field_index(name) < 0]
@@ -43,35 +71,47 @@ def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
         try:
             if (index := actual.get_field_index(field.name)) < 0:
                 raise ValueError("is missing")
-            columns.append(_convert_column(table.column(index), actual.field(index), field))
+            can_widen = bool(schema.compatibility_digest)
+            is_large = field.name in schema.large_integer_columns
+            columns.append(
+                _convert_column(table.column(index), actual.field(index), field, can_widen, is_large)
+            )
         except ValueError as error:
             errors.append(f"column {field.name!r} {error}")
     if len(errors) > MAX_LISTED_COLUMNS:
         errors[MAX_LISTED_COLUMNS:] = [f"{len(errors) - MAX_LISTED_COLUMNS} more columns differ"]
     if errors:
         raise ValueError("; ".join(errors))
-    return rewrite_leaf(pa.Table.from_arrays(columns, schema=expected))
+    fields = [field.with_type(column.type) for field, column in zip(expected, columns, strict=True)]
+    return rewrite_leaf(pa.Table.from_arrays(columns, schema=pa.schema(fields)))
 
 
-def unify_schemas(schemas: Mapping[int, pa.Schema]) -> pa.Schema:
-    """Return a schema that holds any value of `schemas`, which are by patch. Raises `ValueError`."""
-    fields: dict[str, tuple[int, pa.Field]] = {}
+def unify_schemas(schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, int]) -> pa.Schema:
+    """Return a schema that holds any value of `schemas`, which are by patch. Raises `ValueError`.
+
+    `large_columns` has a patch for each column that may have integers beyond `MAX_EXACT_INTEGER`.
+    """
+    fields: dict[str, pa.Field] = {}
+    sources: dict[str, tuple[int, pa.Field]] = {}  # The last leaf that changed each of `fields`.
     converted_names = set()
     for patch, schema in schemas.items():
         for field in schema:
-            other_patch, other = fields.setdefault(field.name, (patch, field))
+            other = fields.setdefault(field.name, field)
+            other_patch, source = sources.setdefault(field.name, (patch, field))
             if field.type != other.type and pa.null() not in (field.type, other.type):
                 converted_names.add(field.name)
-            if _can_widen(field, other):
-                continue
-            if not _can_widen(other, field):
-                raise ValueError(
-                    f"patch {other_patch} has column {format_column(other)}, "
+            if (promoted := _promote_fields(other, field, field.name in large_columns)) is None:
+                cause = (
+                    f"patch {other_patch} has column {format_column(source)}, "
                     f"but patch {patch} has {format_column(field)}"
                 )
-            fields[field.name] = patch, field
+                if _promote_fields(other, field, has_large_integers=False) is not None:
+                    cause += f", and patch {large_columns[field.name]} may have integers beyond 2^53"
+                raise ValueError(cause)
+            if promoted.type != other.type:
+                fields[field.name], sources[field.name] = promoted, (patch, field)
     return pa.schema(
-        _allow_null_items(field) if name in converted_names else field for name, (_, field) in fields.items()
+        _allow_null_items(field) if name in converted_names else field for name, field in fields.items()
     )
 
 
@@ -82,7 +122,10 @@ def widen_table(table: pa.Table, schema: pa.Schema) -> pa.Table:
     """
     columns = {field.name: pa.nulls(table.num_rows) for field in schema}
     for field, column in zip(table.schema, table.columns, strict=True):
-        if field.name not in columns or not is_subtype(field.type, schema.field(field.name).type):
+        # The cast fails for a large integer.
+        if field.name not in columns or not is_subtype(
+            field.type, schema.field(field.name).type, has_large_integers=False
+        ):
             raise ValueError(f"column {format_column(field)} does not fit the table's schema")
         columns[field.name] = column
         index = schema.get_field_index(field.name)
@@ -107,39 +150,40 @@ def _has_forbidden_nulls(column: pa.ChunkedArray, target: pa.DataType) -> bool:
     return _has_forbidden_nulls(items, target.value_type)
 
 
-def _can_widen(source: pa.Field, target: pa.Field) -> bool:
-    unit, target_unit = (get_column_metadata(field).get("unit") for field in (source, target))
-    has_values = not pa.types.is_null(getattr(source.type, "value_type", source.type))
-    return is_subtype(source.type, target.type) and (unit == target_unit or not has_values)
+def _promote_fields(first: pa.Field, second: pa.Field, has_large_integers: bool) -> pa.Field | None:
+    """The result has the metadata of the wider field. One without values has no say in the unit."""
+    column_type = promote_types(first.type, second.type, has_large_integers=has_large_integers)
+    if column_type is None:
+        return None
+    is_second_wider = not is_subtype(second.type, first.type) and is_subtype(first.type, second.type)
+    wider, other = (second, first) if is_second_wider else (first, second)
+    has_values = not pa.types.is_null(getattr(other.type, "value_type", other.type))
+    if has_values and get_column_metadata(other).get("unit") != get_column_metadata(wider).get("unit"):
+        return None
+    return wider if is_second_wider else wider.with_type(column_type)
 
 
-def is_subtype(source: pa.DataType, target: pa.DataType) -> bool:
-    """Return whether `target` has every value of `source`, apart from null list items."""
-    types = pa.types
-    if source == target or types.is_null(source):
-        return True
-    if types.is_list(source) and types.is_list(target):
-        return is_subtype(source.value_type, target.value_type)
-    kinds = (types.is_unsigned_integer, types.is_signed_integer, types.is_floating)
-    ranks = [rank for item in (source, target) for rank, is_kind in enumerate(kinds) if is_kind(item)]
-    return len(ranks) == 2 and ranks[0] <= ranks[1] and source.bit_width < target.bit_width
-
-
-def _convert_column(column: pa.ChunkedArray, actual: pa.Field, expected: pa.Field) -> pa.ChunkedArray:
+def _convert_column(
+    column: pa.ChunkedArray, actual: pa.Field, expected: pa.Field, can_widen: bool, is_expected_large: bool
+) -> pa.ChunkedArray:
     if column.null_count == len(column):
         return pa.chunked_array([pa.nulls(len(column), expected.type)])
     unit, expected_unit = (get_column_metadata(field).get("unit") for field in (actual, expected))
     if unit != expected_unit:
         raise ValueError(f"has unit {unit!r}, expected {expected_unit!r}")
-    message = f"has type {actual.type}, expected {expected.type}"
-    if not _is_exact_cast(actual.type, expected.type):
-        raise ValueError(message)
-    if _has_forbidden_nulls(column, expected.type):
-        raise ValueError(f"has null list items, expected {expected.type}")
-    try:
-        return column.cast(expected.type)
-    except pa.ArrowException as error:
-        raise ValueError(message) from error
+    is_large = is_expected_large or any(map(has_large_integer, column.chunks))
+    can_widen &= promote_types(actual.type, expected.type, has_large_integers=is_large) is not None
+    if _is_exact_cast(actual.type, expected.type):
+        if _has_forbidden_nulls(column, expected.type):
+            raise ValueError(f"has null list items, expected {expected.type}")
+        with contextlib.suppress(pa.ArrowException):
+            converted = column.cast(expected.type)
+            # A large float must not become an integer, which no later leaf could widen.
+            if is_large or not can_widen or not any(map(has_large_integer, converted.chunks)):
+                return converted
+    if not can_widen:
+        raise ValueError(f"has type {actual.type}, expected {expected.type}")
+    return column
 
 
 def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:

@@ -19,9 +19,10 @@ from skyledger.formats.catalog import (
     locate_rows,
     validate_column_names,
 )
-from skyledger.formats.catalog_schema import is_subtype, unify_schemas, widen_table
+from skyledger.formats.catalog_schema import unify_schemas, widen_table
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, get_null_mask
 from skyledger.formats.leaf_columns import convert_durations
+from skyledger.formats.numeric_types import is_numeric, is_subtype
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.specs.pipeline import REFERENCE_COLUMN
@@ -72,7 +73,7 @@ def is_dependent_table(table: str, schema: pa.Schema) -> bool:
     return bool(table != CATALOG_OUTPUT and schema.get_field_index("object_id") >= 0)
 
 
-def unify_leaf_schemas(schemas: Mapping[int, pa.Schema]) -> pa.Schema:
+def unify_leaf_schemas(schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, int]) -> pa.Schema:
     """Like `unify_schemas`, but match the columns that `encode_table_leaf` added by meaning, not by name."""
     patches = {"object_id" in schema.names: patch for patch, schema in schemas.items()}
     if len(patches) > 1:
@@ -81,7 +82,7 @@ def unify_leaf_schemas(schemas: Mapping[int, pa.Schema]) -> pa.Schema:
         )
     if any("object_ra" in schema.names for schema in schemas.values()):
         schemas = {patch: rename_object_positions(schema) for patch, schema in schemas.items()}
-    return unify_schemas(schemas)
+    return unify_schemas(schemas, large_columns)
 
 
 def widen_leaf(rows: pa.Table, schema: pa.Schema) -> pa.Table:
@@ -90,7 +91,8 @@ def widen_leaf(rows: pa.Table, schema: pa.Schema) -> pa.Table:
         rows = rows.rename_columns(renamed.names)
         for field in map(renamed.field, OBJECT_POSITION_COLUMNS):
             index = schema.get_field_index(field.name)
-            if not is_subtype(field.type, schema.field(index).type):  # 8131c54 chose it without this leaf.
+            # 8131c54 chose the type without this leaf.
+            if not is_subtype(field.type, schema.field(index).type, has_large_integers=False):
                 schema = schema.set(index, field)
     return widen_table(rows, schema)
 
@@ -108,7 +110,7 @@ def _validate_own_declinations(table: pa.Table) -> None:
     if "dec" not in table.schema.names:
         return
     column = table["dec"]
-    if pa.types.is_floating(column.type) or pa.types.is_integer(column.type):
+    if is_numeric(column.type):
         dec = convert_to_numpy(column.cast(pa.float64()), np.float64)
         if len(rows := np.flatnonzero((np.abs(dec) > 90) & ~get_null_mask(column))):
             raise ValueError(f"row {rows[0]} has dec = {dec[rows[0]]}; expected -90 to 90 degrees, or null")

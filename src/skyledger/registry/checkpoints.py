@@ -106,9 +106,9 @@ class CheckpointPlanner:
 
     def select_checkpoint(self) -> list[CheckpointBlock]:
         self._follow_campaign()
-        get_schema_digest = self.campaign.state.schemas.get_digest
+        schemas, final_schema = self.campaign.state.schemas, self.campaign.ledger.catalog_schema
         candidates = {
-            block: CheckpointBlock(self._seals[block], receipt, get_schema_digest(block))
+            block: CheckpointBlock(self._seals[block], receipt, schemas.get_digest(block, final_schema))
             for block, receipt in select_closed_receipts(self.campaign, self._receipts).items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)

@@ -22,8 +22,11 @@ class ProvisionalSchemas(StoredArray):
     blocks: dict[int, BlockSchema] = {}
     schemas: dict[int, CatalogSchema] = {}  # By id, because many blocks share one large schema.
 
-    def get_digest(self, block: int) -> bytes | None:
-        return schema.digest if (schema := self.get_schema(block)) else None
+    def get_digest(self, block: int, final_schema: CatalogSchema | None = None) -> bytes | None:
+        """Return the digest of `final_schema` if the block's own is compatible with it."""
+        if (schema := self.get_schema(block)) is None:
+            return None
+        return final_schema.digest if final_schema and schema.is_compatible(final_schema) else schema.digest
 
     def get_schema(self, block: int) -> CatalogSchema | None:
         return self.schemas[self.blocks[block].schema_id] if block in self.blocks else None
@@ -33,7 +36,11 @@ class ProvisionalSchemas(StoredArray):
         return [
             block
             for block, item in self.blocks.items()
-            if (self.get_digest(block) != final_schema.digest if final_schema else item.is_outdated)
+            if (
+                self.get_digest(block, final_schema) != final_schema.digest
+                if final_schema
+                else item.is_outdated
+            )
         ]
 
     def admit_completion(

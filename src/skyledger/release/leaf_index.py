@@ -11,6 +11,7 @@ from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.rows_header import Records
 from skyledger.formats.table_leaves import rename_object_positions
+from skyledger.formats.table_summaries import read_large_integer_columns
 from skyledger.net.rpc import Method, ReplyT
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
@@ -69,6 +70,7 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
     """A store's part of `index_tables`. It reads one leaf for each schema id."""
     records: dict[str, list[bytes]] = {}
     samples: dict[str, dict[int, _SampleLeaf]] = {}  # By table and schema id.
+    large_columns: dict[str, dict[str | None, int]] = {}  # By table. See `_read_schemas`.
 
     def add_manifests(manifests: list[bytes]) -> None:
         for accepted, contents in sorted(zip(blocks, manifests, strict=True)):
@@ -77,6 +79,13 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
                 leaves, jobs = list_leaves(manifest, table)
                 records.setdefault(table, []).append(leaves.tobytes())
                 schema_ids = convert_to_numpy(manifest.read_columns([f"{table}_schema_id"])[0], np.int64)
+                names, patches = (
+                    read_large_integer_columns(manifest, table),
+                    large_columns.setdefault(table, {}),
+                )
+                for job, patch in zip(jobs.tolist(), leaves["patch"].tolist(), strict=True):
+                    for name in (None,) if (job_names := names[job]) is None else job_names:
+                        patches.setdefault(name, patch)
                 known = samples.setdefault(table, {})
                 for schema_id, leaf in zip(*np.unique(schema_ids[jobs], return_index=True), strict=True):
                     if schema_id not in known:
@@ -87,7 +96,10 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
 
     await asyncio.to_thread(add_manifests, await read_manifests(stores, blocks))
     return {
-        table: LeafIndex(b"".join(records[table]), await _read_schemas(stores, samples[table].values()))
+        table: LeafIndex(
+            b"".join(records[table]),
+            await _read_schemas(stores, samples[table].values(), large_columns[table]),
+        )
         for table in records
     }
 
@@ -113,8 +125,14 @@ def list_tables(manifest: Manifest) -> list[str]:
     return [name for name in published if f"{name}_schema_id" in manifest.file.schema.names]
 
 
-async def _read_schemas(stores: StoreClient, leaves: Iterable[_SampleLeaf]) -> list[SchemaSample]:
-    """Return the first two distinct schemas, and each later one that has a new column or type."""
+async def _read_schemas(
+    stores: StoreClient, leaves: Iterable[_SampleLeaf], large_columns: dict[str | None, int]
+) -> list[SchemaSample]:
+    """Return the first two distinct schemas, and each later one that has a new column or type.
+
+    A schema's metadata gives a patch for each column that may have a large integer in any of the leaves.
+    `large_columns` has those patches, and under None one that an earlier build did not check.
+    """
     samples: dict[tuple[str, ...], SchemaSample] = {}  # Distinct ids may share a Parquet schema.
     known_columns: set[tuple[str, str]] = set()
     for patch, pack_range, holders in sorted(leaves):
@@ -123,6 +141,10 @@ async def _read_schemas(stores: StoreClient, leaves: Iterable[_SampleLeaf]) -> l
         id_column = schema.names[1]  # It tells dependent leaves from independent ones.
         renamed_columns = {(id_column, format_column(field)) for field in rename_object_positions(schema)}
         if len(samples) < 2 or not known_columns.issuperset(renamed_columns):
+            patches = {name: large_columns.get(name, large_columns.get(None)) for name in schema.names}
+            schema = schema.with_metadata(
+                {name: str(item) for name, item in patches.items() if item is not None}
+            )
             samples.setdefault(columns, SchemaSample(schema.serialize().to_pybytes(), patch))
             known_columns.update(renamed_columns)
     return list(samples.values())

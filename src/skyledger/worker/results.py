@@ -48,7 +48,7 @@ class LeafSummary(NamedTuple):
     dropped_row_count: int = 0
     table_leaves: tuple[tuple[int, int], ...] = ()  # The row count and schema id of each of `tables`.
     table_summaries: tuple[TableSummary, ...] = ()  # Of the catalog, then of each of `tables`.
-    # The id of the schema that the leaf was converted to, if it kept a numeric type of its own.
+    # The id of the schema that the leaf was converted to. It may have kept numeric types of its own.
     declared_schema_id: int = 0
 
 

@@ -9,13 +9,14 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from skyledger.formats.catalog import CATALOG_OUTPUT
-from skyledger.formats.catalog_schema import convert_leaf, extract_schema
+from skyledger.formats.catalog import CATALOG_OUTPUT, decode_table, read_leaf_schema
+from skyledger.formats.catalog_schema import convert_leaf, extract_schema, hash_schema
+from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.work import Completion
 from skyledger.worker.failures import OutputError
 from skyledger.worker.leases import LeaseState
-from skyledger.worker.results import ByteColumn, Results, join_values
+from skyledger.worker.results import ByteColumn, LeafSummary, Results, join_values
 
 
 def declare_schemas(completion: Completion, parts: Sequence[Results], *, with_candidate: bool) -> Completion:
@@ -26,7 +27,7 @@ def declare_schemas(completion: Completion, parts: Sequence[Results], *, with_ca
 
 
 def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema | None) -> Results:
-    """Return the rows that had not failed. Each leaf now has `schema`, or else its job fails.
+    """Return the rows that had not failed. Each leaf now declares `schema`, or else its job fails.
 
     Without a `schema`, the jobs fail whose leaves cannot provide one.
     """
@@ -35,10 +36,11 @@ def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema |
     for row, schema_id in list(_iterate_leaves(results)):
         try:
             if schema is None:
-                extract_schema(leaves[row], schema_id)
+                results.leaves[row] = results.leaves[row]._replace(declared_schema_id=0)
+                extract_schema(leaves[row], results.leaves[row].schema_id)
             elif schema_id != schema.schema_id:
                 leaves[row] = convert_leaf(leaves[row], schema)
-                results.leaves[row] = results.leaves[row]._replace(schema_id=schema.schema_id)
+                results.leaves[row] = _describe_converted_leaf(results.leaves[row], leaves[row], schema)
         except (ValueError, pa.ArrowException) as error:
             patch = lease.provenance["patch"][results.indexes[row]]
             problem = "differs from earlier patches" if schema else "cannot define the schema"
@@ -47,11 +49,22 @@ def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema |
     return results
 
 
+def _describe_converted_leaf(leaf: LeafSummary, contents: bytes, schema: CatalogSchema) -> LeafSummary:
+    digest = hash_schema(read_leaf_schema(contents))
+    catalog, *tables = leaf.table_summaries
+    catalog = replace(catalog, large_integer_columns=list_large_integer_columns(decode_table(contents)))
+    return leaf._replace(
+        schema_id=schema.schema_id if digest == schema.digest else int.from_bytes(digest) >> 1,
+        declared_schema_id=schema.schema_id,
+        table_summaries=(catalog, *tables),
+    )
+
+
 def _iterate_leaves(results: Results) -> Iterator[tuple[int, int]]:
-    """Yield the row and schema id of each successful job that has a leaf."""
+    """Yield the row and declared schema id of each successful job that has a leaf."""
     for row, leaf in results.leaves.items():
         if leaf.row_count and row not in results.failures:
-            yield row, leaf.schema_id
+            yield row, leaf.declared_schema_id or leaf.schema_id
 
 
 def _select_candidate(parts: Sequence[Results], schema_ids: Sequence[int]) -> CatalogSchema | None:
@@ -59,8 +72,8 @@ def _select_candidate(parts: Sequence[Results], schema_ids: Sequence[int]) -> Ca
     samples: dict[int, bytes] = {}
     for results in parts:
         leaves = _split_values(results.outputs[CATALOG_OUTPUT])
-        samples.update((schema_id, leaves[row]) for row, schema_id in _iterate_leaves(results))
-    for schema_id in schema_ids:
+        samples.update((results.leaves[row].schema_id, leaves[row]) for row, _ in _iterate_leaves(results))
+    for schema_id in filter(samples.__contains__, schema_ids):
         with contextlib.suppress(ValueError):
             return extract_schema(samples[schema_id], schema_id)
     return None

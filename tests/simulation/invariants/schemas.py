@@ -1,11 +1,23 @@
 """P1, P3 and R5 for catalog schemas, checked against an independent record of each block's first schema."""
 
+import pyarrow as pa
+
 from skyledger.protocol.control import UpdatePipeline
 from skyledger.protocol.ledger import Reassign
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.work import Completion, CompletionResult
 from tests.simulation.invariants.ledger import CampaignFacts
 from tests.simulation.invariants.violations import check_rule
+
+
+def _describe_columns(schema: CatalogSchema) -> dict[str, object]:
+    """Neither the order nor a numeric type justifies a revocation. The simulation has no large integers."""
+    return {
+        field.name: "number"
+        if pa.types.is_integer(field.type) or pa.types.is_floating(field.type)
+        else field.type
+        for field in pa.ipc.read_schema(pa.py_buffer(schema.columns))
+    }
 
 
 class SchemaChecker:
@@ -35,6 +47,6 @@ class SchemaChecker:
         for move in command.moves:
             key = (command.campaign, move.block, move.expected_epoch)
             first, final = self._first_schemas.get(key), view.catalog_schema
-            is_superseded = bool(first and final and first.digest != final.digest)
+            is_superseded = bool(first and final and _describe_columns(first) != _describe_columns(final))
             is_outdated = has_update and key in self._conflicts
             check_rule("P1", is_superseded or is_outdated, "%s was revoked without a schema conflict", key)

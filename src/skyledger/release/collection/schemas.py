@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema
+from skyledger.formats.catalog_schema import format_compatible_schema
 from skyledger.formats.table_leaves import unify_leaf_schemas
 from skyledger.protocol.release import SchemaSample
 from skyledger.release import hats
@@ -14,20 +15,25 @@ from skyledger.system.errors import ReleaseRefusedError
 def choose_schema(table: str, samples: Sequence[SchemaSample]) -> tuple[pa.Schema, bool]:
     """Return the table's schema, and whether any leaf has another."""
     distinct: dict[str, tuple[int, pa.Schema]] = {}
+    large_columns: dict[str, int] = {}
     for sample in sorted(samples, key=lambda sample: sample.patch):
         schema = pa.ipc.read_schema(pa.py_buffer(sample.schema))
+        large_columns |= {name.decode(): int(patch) for name, patch in (schema.metadata or {}).items()}
         distinct.setdefault(format_schema(schema), (sample.patch, schema))
-    if table == CATALOG_OUTPUT and len(distinct) > 1:  # Workers convert its leaves, so this is a defect.
+    # Workers convert the catalog's leaves, so any other difference is a defect.
+    if table == CATALOG_OUTPUT and len({format_compatible_schema(item) for _, item in distinct.values()}) > 1:
         reasons = [
             f"catalog schemas differ: patch {patch} has columns {columns}"
             for columns, (patch, _) in distinct.items()
         ]
         raise ReleaseRefusedError(reasons, is_permanent=True)
     try:
-        return unify_leaf_schemas(dict(distinct.values())) or hats.EMPTY_CATALOG_SCHEMA, len(distinct) > 1
+        schema = unify_leaf_schemas(dict(distinct.values()), large_columns)
+        return schema or hats.EMPTY_CATALOG_SCHEMA, len(distinct) > 1
     except ValueError as error:
+        key = "catalog_columns" if table == CATALOG_OUTPUT else f"table_columns.{table}"
         reason = (
             f"table {table!r} has no common schema: {error}; "
-            f"run the patch jobs again in a new campaign that declares pipeline.patch.table_columns.{table}"
+            f"run the patch jobs again in a new campaign that declares pipeline.patch.{key}"
         )
         raise ReleaseRefusedError([reason], is_permanent=True) from error

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import mmap
-from collections.abc import AsyncIterator, Hashable, Iterator, Sequence
+from collections.abc import AsyncIterator, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.formats.catalog import read_degrees
+from skyledger.formats.catalog_schema import widen_table
 from skyledger.formats.row_groups import get_footer_size
 from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.release.serve.blocks import ColumnBlock, build_blocks
@@ -39,10 +41,11 @@ class ColumnWindow:
 
     key: Hashable  # Equal for equal columns.
     columns: list[int]  # Indexes into the catalog's schema.
-    chunks: list[int]  # Ascending Parquet columns. A nested field has several.
+    chunks: list[int]  # Ascending Parquet columns.
     has_positions: bool
     first_column: int  # The first column of the window's column group, which identifies that group.
     is_complete: bool
+    schema: pa.Schema | None = None  # Of `columns`, if a leaf may have another order or narrower types.
 
 
 class WindowRows(NamedTuple):
@@ -133,7 +136,7 @@ class LeafReader:
             if footer.contents:
                 yield _decode_window(footer, group, window, {0: footer.contents})
                 return
-            ranges, size = _locate_chunks(footer.metadata.row_group(group), window.chunks)
+            ranges, size = _locate_chunks(footer.metadata.row_group(group), _list_chunks(footer, window))
             async with self._loading.reserve_bytes(size if size > MAX_INLINE_BYTES else size // 4):
                 reads = (leaf.file.read_range(start, stop - start) for start, stop in ranges.items())
                 parts = dict(zip(ranges, await gather_results(reads), strict=True))
@@ -157,6 +160,23 @@ async def _read_footer(file: CatalogFile) -> Footer:
     return Footer(metadata, tail if len(tail) == file.size else None, np.array(groups))
 
 
+def list_parquet_columns(schema: pa.Schema, columns: Iterable[int]) -> list[int]:
+    """Return the Parquet columns of the fields at `columns`. A nested field has several."""
+    offsets = [0, *accumulate(map(_count_chunks, schema.types))]
+    return [chunk for index in columns for chunk in range(offsets[index], offsets[index + 1])]
+
+
+def _count_chunks(column_type: pa.DataType) -> int:
+    return sum(_count_chunks(column_type.field(index).type) for index in range(column_type.num_fields)) or 1
+
+
+def _list_chunks(footer: Footer, window: ColumnWindow) -> list[int]:
+    if window.schema is None:
+        return window.chunks
+    schema = footer.metadata.schema.to_arrow_schema()
+    return list_parquet_columns(schema, sorted(map(schema.get_field_index, window.schema.names)))
+
+
 def _locate_chunks(group: pq.RowGroupMetaData, chunks: list[int]) -> tuple[dict[int, int], int]:
     """Return the end of each byte range by its start, and the uncompressed size."""
     ranges: dict[int, int] = {}
@@ -178,7 +198,9 @@ def _decode_window(footer: Footer, group: int, window: ColumnWindow, parts: dict
     with _report_corruption():
         reader = pq.ParquetReader()  # `ParquetFile` would index the names of all columns.
         reader.open(pa.BufferReader(sparse_file), metadata=footer.metadata)
-        table = reader.read_row_group(group, window.chunks, use_threads=False)
+        table = reader.read_row_group(group, _list_chunks(footer, window), use_threads=False)
+        if window.schema is not None:
+            table = widen_table(table, window.schema)
         positions = [read_degrees(table, name) for name in ("ra", "dec") if window.has_positions]
         return WindowRows(build_blocks(table, window.columns), positions)
 

@@ -1,14 +1,13 @@
 """Chooses the columns of a cone search, and groups them for reading."""
 
 import hashlib
-from itertools import accumulate
 from typing import NamedTuple
 
 import pyarrow as pa
 
-from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN
+from skyledger.formats.catalog import ADDED_COLUMNS, CATALOG_OUTPUT, INDEX_COLUMN
 from skyledger.release.serve.catalog import Catalog
-from skyledger.release.serve.leaves import ColumnWindow
+from skyledger.release.serve.leaves import ColumnWindow, list_parquet_columns
 from skyledger.release.serve.votable import REQUIRED_FIELDS, encode_header
 from skyledger.store.concurrency import split_batches
 from skyledger.system.errors import InputError
@@ -35,7 +34,7 @@ def select_columns(catalog: Catalog, verbosity: int, names: tuple[str, ...]) -> 
         *REQUIRED_FIELDS,
         *(names or {1: (), 2: list_default_columns(schema), 3: all_names}[verbosity]),
     }
-    offsets = [0, *accumulate(map(_count_chunks, schema.types))]
+    is_converted = CATALOG_OUTPUT in catalog.collection.settings.converted_tables
     first_names = all_names if len(schema) <= MAX_NARROW_COLUMNS else (*REQUIRED_FIELDS, *ADDED_COLUMNS)
     first = [index for index, name in enumerate(all_names) if name in first_names]
     others = (index for index in range(len(schema)) if index not in first)
@@ -45,16 +44,12 @@ def select_columns(catalog: Catalog, verbosity: int, names: tuple[str, ...]) -> 
             window = ColumnWindow(
                 key=hashlib.sha256(repr(columns).encode()).digest(),
                 columns=columns,
-                chunks=[chunk for index in columns for chunk in range(offsets[index], offsets[index + 1])],
+                chunks=list_parquet_columns(schema, columns),
                 has_positions=group is first,
                 first_column=group[0],
                 is_complete=columns == group,
+                schema=pa.schema(map(schema.field, columns)) if is_converted else None,
             )
             windows.append(window)
     fields = [field for field in schema if field.name in selected]
     return Projection(fields, encode_header(catalog.files.campaign, fields), windows)
-
-
-def _count_chunks(column_type: pa.DataType) -> int:
-    """Return the number of Parquet columns of a field."""
-    return sum(_count_chunks(column_type.field(index).type) for index in range(column_type.num_fields)) or 1
