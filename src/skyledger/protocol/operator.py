@@ -180,7 +180,6 @@ class CampaignOutline(Message, frozen=True):
     published_campaigns: list[str] = []  # All published campaigns of the cluster, oldest first.
     origins: list[Origin] = []
     key_columns: dict[str, str] = {}  # See `CampaignSpec`.
-    allow_distant_rows: bool = False  # See `PolicySpec`.
 
 
 class CampaignListing(msgspec.Struct, kw_only=True):

@@ -93,7 +93,6 @@ class QueryHandler:
             published,
             campaign.spec.list_origins(),
             campaign.spec.key_columns,
-            campaign.spec.policy.allow_distant_rows,
         )
 
     async def get_records(self, _caller: Identity, query: CampaignQuery) -> CampaignRecords:
