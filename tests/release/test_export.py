@@ -17,6 +17,7 @@ from skyledger.release import copying, export
 from skyledger.release.publish import publish_release
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
+from skyledger.system import mounts
 from skyledger.system.errors import InputError, SkyledgerError
 from tests.release.campaigns import (
     EXCLUDED_DETECTOR,
@@ -165,3 +166,13 @@ def test_release_with_an_empty_catalog(plan, tmp_path):
 
     report = verify_release(EmptyCatalogs(plan).publish_and_export(tmp_path / "release"))
     assert (report.problems, report.summary.catalog_row_count) == ([], 0)
+
+
+def test_mount_point_is_refused_before_anything_is_copied(campaign, tmp_path, monkeypatch):
+    (volume := tmp_path / "volume").mkdir()
+    monkeypatch.setattr(mounts, "MOUNTS_PATH", tmp_path / "mounts")
+    mounts.MOUNTS_PATH.write_text(f"tmpfs {volume.resolve()} tmpfs rw 0 0\n")
+    with pytest.raises(InputError, match=r"is a mount point.*volume/release"):
+        campaign.publish_and_export(volume)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["mounts", "volume"]
+    assert (campaign.publish_and_export(volume / "release") / "release.json").exists()

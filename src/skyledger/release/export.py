@@ -30,6 +30,7 @@ from skyledger.release.verify import verify_release
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import gather_pair, gather_results
 from skyledger.system.errors import InputError, SkyledgerError
+from skyledger.system.mounts import is_mount_point
 from skyledger.system.process import count_cores
 from skyledger.system.process_pool import ProcessPool
 
@@ -86,7 +87,13 @@ def _is_exported(output_directory: Path, root_digest: str) -> bool:
         return False
     if not output_directory.is_dir():
         raise InputError(f"output directory {output_directory} is not a directory")
-    if not any(output_directory.iterdir()):
+    names = {path.name for path in output_directory.iterdir()}
+    if names <= {"lost+found"} and is_mount_point(output_directory):
+        raise InputError(
+            f"output directory {output_directory} is a mount point, which an export cannot replace "
+            f"atomically; pass a directory below it, such as {output_directory / 'release'}"
+        )
+    if not names:
         return False
     problems = verify_release(output_directory, root_digest=root_digest).problems
     if problems:

@@ -20,6 +20,11 @@ def find_missing_mount(path: Path) -> Path | None:
     return next((item for item in directories if item in expected), None)
 
 
+def is_mount_point(path: Path) -> bool:
+    """Unlike `Path.is_mount`, also recognize a bind mount from the parent's filesystem."""
+    return path.resolve() in _read_mount_table(MOUNTS_PATH)
+
+
 def is_on_network_filesystem(path: Path) -> bool:
     types, resolved_path = _read_mount_table(MOUNTS_PATH), path.resolve()
     filesystem_type = next(
