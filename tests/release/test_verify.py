@@ -16,6 +16,7 @@ from skyledger.formats.catalog import encode_leaf
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import BlockRecord
+from skyledger.release import layout
 from skyledger.release.audit.leaves import check_leaf
 from skyledger.release.collection import parquet
 from skyledger.release.collection.model import CollectionSettings
@@ -280,3 +281,27 @@ def test_expansion_that_repeats_a_job_fails_the_recount(plan, tmp_path, monkeypa
 def test_inconsistent_ownership_history_fails(campaign, tmp_path, epoch, message):
     campaign.history.append(replace(campaign.history[0], blocks=[BlockRecord(0, "westhaven", epoch)]))
     assert message in get_first_problem(campaign, tmp_path)
+
+
+@pytest.mark.parametrize("has_metadata", [False, True])
+def test_other_parquet_writer_decides_whether_metadata_exists(campaign, tmp_path, monkeypatch, has_metadata):
+    """A build omits _metadata if it stores a column's type otherwise than the workers did."""
+    with monkeypatch.context() as exporter:
+        exporter.setattr(parquet, "get_writer_id", lambda: "another build")
+        if not has_metadata:
+            exporter.setattr(parquet, "merge_footers", lambda *_: None)
+        directory = campaign.publish_and_export(tmp_path / "release")
+    path = directory / "catalog/dataset/_metadata"
+    if has_metadata:
+        monkeypatch.setattr(parquet, "merge_footers", lambda *_: None)
+    assert (path.exists(), verify_release(directory).problems) == (has_metadata, [])
+    if has_metadata:
+        assert not parquet.describes_footers(path.read_bytes(), [])
+
+
+@pytest.mark.parametrize("path", [layout.OWNERSHIP_PATH, layout.PLAN_PATH])
+def test_lost_document_is_a_problem(campaign, path):
+    asyncio.run(publish_release(campaign))
+    file = campaign.release.documents.get(path, campaign.spec.plan)
+    del campaign.stores.files[file]
+    assert str(file) in asyncio.run(verify_stored_release(campaign))[0].problems[0]

@@ -9,6 +9,7 @@ import asyncio
 import functools
 import hashlib
 import multiprocessing
+from collections.abc import Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.release import AuditResult, ShardAudit
-from skyledger.release import layout
+from skyledger.release import hats, layout
 from skyledger.release.audit.comparison import PARSE_ERRORS, VerificationError, check_value, raise_problems
 from skyledger.release.audit.release import (
     ReleaseAuditor,
@@ -28,6 +29,7 @@ from skyledger.release.audit.release import (
 )
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.checksums import compare_checksums, hash_files, list_files, read_checksums
+from skyledger.release.collection.deriving import METADATA_NAME, STATISTICS_NAME, build_metadata
 from skyledger.release.collection.directory import (
     DerivationResult,
     DerivationTask,
@@ -35,8 +37,8 @@ from skyledger.release.collection.directory import (
     list_derivation_tasks,
     run_derivation_task,
 )
-from skyledger.release.collection.model import Collection
-from skyledger.release.collection.parquet import is_other_encoding
+from skyledger.release.collection.model import Collection, Table
+from skyledger.release.collection.parquet import describes_footers, has_other_writer, is_other_encoding
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.external_inputs import find_exported_conflict
 from skyledger.release.layout import ReleaseSummary
@@ -132,7 +134,12 @@ def _audit_files(
             expected[path] = checksums[path]
     tasks = list_derivation_tasks(collection, process_count)
     derivations = executor.map(functools.partial(_derive_files, directory, collection), tasks)
-    expected |= finish_derivation(collection, functools.partial(_select_encoding, directory), derivations)
+    expected |= finish_derivation(
+        collection,
+        functools.partial(_select_encoding, directory),
+        derivations,
+        functools.partial(_select_metadata, directory),
+    )
     expected[layout.SUMMARY_PATH] = hashlib.sha256(layout.encode_json(summary)).digest()
     expected[layout.EXCLUSIONS_PATH] = _hash_exclusions(directory, graph, auditor)
     raise_problems(compare_checksums(checksums, expected, "the provenance"))
@@ -147,6 +154,17 @@ def _select_encoding(directory: Path, path: str, expected: bytes) -> bytes:
     """Return the export's file if it differs from `expected` only by the build of pyarrow that wrote it."""
     actual = (directory / path).read_bytes()
     return actual if actual != expected and is_other_encoding(actual, expected) else expected
+
+
+def _select_metadata(directory: Path, table: Table, footers: Sequence[tuple[str, bytes]]) -> bytes | None:
+    """A build omits _metadata if it stores a type, such as a time of day, otherwise than the workers did."""
+    table_directory = directory / hats.format_table_directory(table.name)
+    if has_other_writer((table_directory / STATISTICS_NAME).read_bytes()):
+        if not (path := table_directory / METADATA_NAME).exists():
+            return None
+        if describes_footers(actual := path.read_bytes(), footers):
+            return actual
+    return build_metadata(table, footers)
 
 
 def _verify_shards(

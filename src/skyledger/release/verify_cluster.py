@@ -4,8 +4,9 @@ from collections.abc import Callable
 
 import msgspec
 
-from skyledger.client.operator import OperatorClient
+from skyledger.client.operator import OperatorClient, UnknownCampaignError
 from skyledger.client.plans import read_plan
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.release import (
     VERIFY_SHARD,
@@ -62,8 +63,13 @@ async def verify_stored_release(
 ) -> tuple[VerificationReport, Progress]:
     """Raises `RpcError` if a file stays unreachable, since the release is then neither intact nor damaged."""
     started_at, root_digest, progress = get_time(), parse_root_digest(root_digest), Progress()
-    records, documents, stale_sites = await load_release_root(client, campaign, candidate)
-    spec, release, plan = records.spec, get_release(records), await read_plan(client, records.spec)
+    try:
+        records, documents, stale_sites = await load_release_root(client, campaign, candidate)
+        spec, release, plan = records.spec, get_release(records), await read_plan(client, records.spec)
+    except RpcError as error:
+        if error.code != ErrorCode.NOT_FOUND or isinstance(error, UnknownCampaignError):
+            raise
+        return VerificationReport([str(error)], None), progress
     blocks = {accepted.block: accepted for accepted in list_accepted_blocks(records)}
     summary, checksums = build_summary(records, plan), list_root_checksums(records, release.documents)
     stores: set[str] = set()

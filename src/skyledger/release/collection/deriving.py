@@ -35,6 +35,7 @@ _COLUMN_OVERHEAD_BYTES = 512
 
 LeafReader = Callable[[Table, Sequence[int]], Awaitable[list[Buffer]]]  # Takes indexes into `Table.leaves`.
 FileSink = Callable[[str, bytes], bytes]  # Takes a path and derived contents; returns the file's contents.
+FooterMerger = Callable[[Table, Sequence[tuple[str, bytes]]], bytes | None]  # Returns _metadata, if any.
 
 
 class PartitionSummaries(NamedTuple):
@@ -138,7 +139,13 @@ class TableDeriver:
         return _Border(_filter_rows(rows, is_selected), is_near[is_selected])
 
 
-def merge_summaries(table: Table, summaries: Sequence[PartitionSummaries]) -> dict[str, bytes]:
+def build_metadata(table: Table, footers: Sequence[tuple[str, bytes]]) -> bytes | None:
+    return parquet.merge_footers(table.schema, footers)
+
+
+def merge_summaries(
+    table: Table, summaries: Sequence[PartitionSummaries], merge_footers: FooterMerger = build_metadata
+) -> dict[str, bytes]:
     """Return the statistics and _metadata, by path. `summaries` cover every partition, in order."""
     if not len(table.leaves):
         return {}
@@ -146,7 +153,7 @@ def merge_summaries(table: Table, summaries: Sequence[PartitionSummaries]) -> di
     rows = pa.concat_tables(summary.statistics for summary in summaries)
     files = {f"{directory}/{STATISTICS_NAME}": parquet.encode_table(rows)}
     footers = [footer for summary in summaries for footer in summary.footers]
-    if footers and (metadata := parquet.merge_footers(table.schema, footers)):
+    if footers and (metadata := merge_footers(table, footers)):
         files[f"{directory}/{METADATA_NAME}"] = metadata
     return files
 

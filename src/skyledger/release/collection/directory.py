@@ -10,7 +10,14 @@ from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
-from skyledger.release.collection.deriving import FileSink, PartitionSummaries, TableDeriver, merge_summaries
+from skyledger.release.collection.deriving import (
+    FileSink,
+    FooterMerger,
+    PartitionSummaries,
+    TableDeriver,
+    build_metadata,
+    merge_summaries,
+)
 from skyledger.release.collection.descriptions import describe_margin, list_descriptions
 from skyledger.release.collection.model import Collection, Table
 from skyledger.system.disk import Buffer
@@ -64,7 +71,10 @@ async def run_derivation_task(
 
 
 def finish_derivation(
-    collection: Collection, write_file: FileSink, results: Iterable[DerivationResult]
+    collection: Collection,
+    write_file: FileSink,
+    results: Iterable[DerivationResult],
+    merge_footers: FooterMerger = build_metadata,
 ) -> dict[str, bytes]:
     """Write the files that describe whole tables. Return the digests of all derived files, by path."""
     total, results = DerivationResult(), list(results)
@@ -77,7 +87,7 @@ def finish_derivation(
         if table.has_margin:
             total.record_file(write_file, *describe_margin(table, total.margin_row_counts[name]))
         if summaries := [result.summaries[name] for result in results if name in result.summaries]:
-            for path, contents in merge_summaries(table, summaries).items():
+            for path, contents in merge_summaries(table, summaries, merge_footers).items():
                 total.record_file(write_file, path, contents)
     return total.checksums
 

@@ -69,6 +69,28 @@ def merge_footers(schema: pa.Schema, footers: Sequence[tuple[str, bytes]]) -> by
     return bytes(sink.getvalue())
 
 
+def has_other_writer(contents: bytes) -> bool:
+    """Return whether a derived file names another build of pyarrow."""
+    metadata = pq.read_metadata(pa.BufferReader(contents)).metadata or {}
+    return bool(metadata[WRITER_KEY] != get_writer_id().encode())
+
+
+def describes_footers(contents: bytes, footers: Sequence[tuple[str, bytes]]) -> bool:
+    """Return whether _metadata has exactly the schema and the row groups of `footers`."""
+    actual, groups = pq.read_metadata(pa.BufferReader(contents)), list[pq.RowGroupMetaData]()
+    for path, footer in footers:
+        metadata = pq.read_metadata(pa.BufferReader(footer))
+        if not metadata.schema.equals(actual.schema):
+            return False
+        metadata.set_file_path(path)
+        groups += map(metadata.row_group, range(metadata.num_row_groups))
+    return (
+        list(actual.metadata or {}) == [WRITER_KEY]
+        and (actual.num_row_groups, actual.num_rows) == (len(groups), sum(item.num_rows for item in groups))
+        and all(actual.row_group(index).equals(group) for index, group in enumerate(groups))
+    )
+
+
 def is_other_encoding(actual: bytes, expected: bytes) -> bool:
     """Return whether `actual` names another build of pyarrow, and gives readers the same as `expected`."""
     try:
