@@ -1,6 +1,7 @@
 import asyncio
 import dataclasses
 import json
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from skyledger.protocol.control import (
     RaiseExclusionLimit,
     UpdatePipeline,
 )
-from skyledger.release import reasons
+from skyledger.release import operations, reasons
 from skyledger.release.layout import encode_json
 from skyledger.release.operations import build_operations, list_valid_versions
 from skyledger.release.publish import publish_release
@@ -180,3 +181,18 @@ def test_ancestors_credentials_are_redacted_and_its_other_stage_stays_reusable(c
         (None, pipeline.version),
         ("second", pipeline.version),
     ]
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_non_finite_parameters_are_recorded(plan, tmp_path, monkeypatch, is_earlier_release):
+    parameters = {"limits": [-math.inf, math.inf], "fill": {"value": math.nan}}
+    pipeline = replace(plan.pipeline, parameters=parameters)
+    with monkeypatch.context() as publisher:
+        if is_earlier_release:
+            publisher.setattr(operations, "spell_non_finite_floats", lambda value: value)
+        campaign = campaigns.FakeCampaign(dataclasses.replace(plan, pipeline=pipeline))
+        directory = campaign.publish_and_export(tmp_path / "release")
+    assert verify_release(directory).problems == []
+    if not is_earlier_release:
+        (recorded,) = json.loads((directory / "operations.json").read_text())["pipelines"]
+        assert recorded["parameters"] == {"limits": ["-Infinity", "Infinity"], "fill": {"value": "NaN"}}

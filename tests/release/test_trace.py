@@ -1,18 +1,23 @@
 import asyncio
+import dataclasses
 import hashlib
 import json
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 from prov.model import ProvDocument, ProvElement, ProvRelation, ProvUsage
 
 from skyledger.cli.main import main
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.rows import ExposureRows
+from skyledger.protocol.files import ExternalFile
 from skyledger.release.trace import geometry
 from skyledger.release.trace.directory import open_tracer
 from skyledger.release.trace.tracer import Page
+from skyledger.specs.pipeline import ExternalInputSpec
+from skyledger.specs.reuse import Origin
 from tests.plan.plans import SPECIAL_POSITIONS, build_plan_around
 from tests.release.campaigns import EXCLUDED_DETECTOR
 
@@ -119,3 +124,28 @@ def test_exposure_row_is_declared_and_not_verified(run_trace, monkeypatch):
     assert json.loads(run_trace(*arguments, "--json")[1])["images"][0]["is_exposure_verified"] is False
     entities = json.loads(run_trace(*arguments, "--format", "prov-json")[1])["entity"].values()
     assert [entity["skyledger:verified"] for entity in entities if "column:checksum" in entity] == [False]
+
+
+@pytest.mark.parametrize("did_origin_check", [False, True])
+def test_reused_row_is_verified_if_its_own_campaign_compared_it(intact_release, did_origin_check):
+    def build_pipeline(column):
+        inputs = {"raw": ExternalInputSpec("{row.raw}", sha256_column=column)}
+        return replace(pipeline, image=replace(pipeline.image, external_inputs=inputs))
+
+    async def read_reused_rows(selections):
+        fields = {"reused_from": "dr0", "external_inputs": {"raw": ExternalFile("/raw", bytes(32), 1)}}
+        return [
+            replace(rows, records=[replace(record, **fields) for record in rows.records])
+            for rows in await tracer.read_rows(selections)
+        ]
+
+    tracer = open_tracer(intact_release)
+    (pipeline,) = tracer.pipelines
+    successor = dataclasses.replace(
+        tracer,
+        pipelines=[build_pipeline("" if did_origin_check else "sha256")],
+        origins=[Origin("dr0", build_pipeline("sha256" if did_origin_check else ""))],
+        read_rows=read_reused_rows,
+    )
+    (image,) = asyncio.run(successor.trace_exposure(11, None, Page(0, 1))).images
+    assert image.is_exposure_verified is did_origin_check

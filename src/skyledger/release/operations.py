@@ -15,6 +15,7 @@ from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import ReuseSpec, StageName
+from skyledger.system.json_values import spell_non_finite_floats
 
 
 class LogEntry(msgspec.Struct, omit_defaults=True):
@@ -46,7 +47,7 @@ def build_operations(records: CampaignRecords) -> Operations:
     if reuse and not has_credential(pipelines):
         origins = (replace(origin, pipeline=redact_pipeline(origin.pipeline)) for origin in reuse.origins)
         reuse = replace(reuse, origins=tuple(origins))
-    return Operations(pipelines, audit_log, reuse)
+    return Operations(spell_non_finite_floats(pipelines), audit_log, spell_non_finite_floats(reuse))
 
 
 def list_valid_versions(operations: Operations, stage: StageName) -> list[tuple[str | None, str]]:
@@ -60,9 +61,9 @@ def list_valid_versions(operations: Operations, stage: StageName) -> list[tuple[
 
 def check_operations(operations: Operations, plan: Plan) -> list[str]:
     problems = []
-    if operations.pipelines[:1] != [
-        msgspec.json.decode(msgspec.json.encode(plan.pipeline), type=PipelineSpec)
-    ]:
+    # Releases before version 4 have null for a non-finite parameter.
+    encodings = map(msgspec.json.encode, (spell_non_finite_floats(plan.pipeline), plan.pipeline))
+    if operations.pipelines[:1] not in ([msgspec.json.decode(item, type=PipelineSpec)] for item in encodings):
         problems.append("the first pipeline is not the plan's")
     versions = [pipeline.version for pipeline in operations.pipelines]
     updates = [entry.pipeline_version for entry in operations.audit_log if entry.pipeline_version]

@@ -52,7 +52,10 @@ async def _open_tracer(files: ReleaseFiles) -> Tracer:
     operations_file = await files.open_document(layout.OPERATIONS_PATH)
     operations = msgspec.json.decode(await operations_file.read_contents(), type=Operations)
     read_rows = partial(_read_rows, files, plan.graph)
-    return Tracer(files.campaign, files.root_digest, operations.pipelines, PlanExpander(plan), read_rows)
+    origins = operations.reuse.origins if operations.reuse else ()
+    return Tracer(
+        files.campaign, files.root_digest, operations.pipelines, PlanExpander(plan), read_rows, origins
+    )
 
 
 async def _read_rows(

@@ -164,14 +164,17 @@ class Tracer:
         counts: list[int] = []
         batches = split_batches(queries, MAX_QUERY_RECORDS, lambda query: max(len(query[1]), 1))
         await run_pipelined(map(self._run_queries, batches), counts.extend)
+        pipelines: list[tuple[str | None, PipelineSpec]] = [(None, item) for item in self.pipelines]
+        pipelines += [(origin.campaign, origin.pipeline) for origin in self.origins]
         checking_versions = {
-            item.version
-            for item in self.pipelines
+            (campaign, item.version)
+            for campaign, item in pipelines
             if any(spec.sha256_column for spec in item.image.external_inputs.values())
         }
         for image in trace.images:
             if image.result and "external_inputs" in image.result:
-                image.is_exposure_verified = image.result["pipeline_version"] in checking_versions
+                version = image.result.get("reused_from"), image.result["pipeline_version"]
+                image.is_exposure_verified = version in checking_versions
         return trace, counts
 
     async def _run_queries(self, queries: list[_Query]) -> list[int]:

@@ -15,6 +15,7 @@ from skyledger.pipeline.coverage import StageCoverage
 from skyledger.pipeline.external import MissingValueError, get_job_value
 from skyledger.pipeline.loader import CommandStage
 from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE
+from skyledger.system.json_values import spell_non_finite_floats
 from skyledger.worker.failures import ProcessError
 
 # Programs read an argument that starts with one of these as an option, or as a file of more arguments.
@@ -98,6 +99,7 @@ class ArgumentBuilder:
     def _describe_job(self) -> dict[str, Any]:
         job = self._job
         fields = {field.name: getattr(job, field.name) for field in dataclasses.fields(job)}
+        fields["parameters"] = spell_non_finite_floats(dict(job.parameters))
         if isinstance(job, ImageJob):
             self._check_row_values(job.row.values())
             return fields | {"row": dict(job.row)}
