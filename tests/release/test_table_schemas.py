@@ -183,3 +183,16 @@ def test_integers_and_floats_are_published_as_floats(table_campaign, tmp_path):
 def test_integer_that_a_float_would_round_refuses_the_release(table_campaign):
     with pytest.raises(ReleaseRefusedError, match=r"flux: .*beyond 2\^53.*catalog_columns"):
         asyncio.run(publish_release(build_mixed_campaign(table_campaign.plan, 2**53 + 1)))
+
+
+def test_refusal_lists_the_reasons_of_every_check_and_table(table_campaign, monkeypatch):
+    async def refuse_rows(*_):
+        raise ReleaseRefusedError(["rows"], is_permanent=False)
+
+    def refuse_schema(name, _samples):
+        raise ReleaseRefusedError([name], is_permanent=True)
+
+    monkeypatch.setattr(building, "check_dropped_rows", refuse_rows)
+    monkeypatch.setattr(building, "choose_schema", refuse_schema)
+    reply = asyncio.run(table_campaign.request_publication(None, is_check_only=True))
+    assert (reply.reasons, reply.is_permanent) == (["rows", "catalog", "forced"], True)

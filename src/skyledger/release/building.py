@@ -1,6 +1,8 @@
 """Builds a release's documents and root digest from the ledger's records, on a store (R10)."""
 
 import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
 
 from skyledger.ledger.results import count_results_by_version
 from skyledger.net.rpc import RpcError
@@ -37,13 +39,17 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     """Return the release, with its documents stored at this site unless the request is only a check."""
     records = request.records
     try:
-        _check_versions(records)
-        await _check_external_inputs(stores, request)
-        await check_software(stores, request)
-        encoded_plan = await _read_encoded_plan(stores, request)
-        await check_sealed_reasons(stores, request, encoded_plan)
-        await check_dropped_rows(stores, request, encoded_plan)
-        contents = await build_documents(stores, request, records.spec.name)
+        with _collect_refusals() as continue_after_refusal:
+            with continue_after_refusal():
+                _check_versions(records)
+            for check in (_check_external_inputs, check_software):
+                with continue_after_refusal():
+                    await check(stores, request)
+            encoded_plan = await _read_encoded_plan(stores, request)
+            for check_with_plan in (check_sealed_reasons, check_dropped_rows):
+                with continue_after_refusal():
+                    await check_with_plan(stores, request, encoded_plan)
+            contents = await build_documents(stores, request, records.spec.name)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
             await stores.put_files([(release.documents[path], data) for path, data in contents.items()])
@@ -71,6 +77,29 @@ async def build_documents(
 def describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Release:
     documents = {path: describe_document(records.spec.name, data) for path, data in contents.items()}
     return Release(hash_release(records, documents, layout.VERSION), documents, layout.VERSION)
+
+
+@contextlib.contextmanager
+def _collect_refusals() -> Iterator[Callable[[], contextlib.AbstractContextManager[None]]]:
+    """Raise one refusal with the reasons of all steps. It replaces a later step's failure to read a file."""
+    refusals: list[ReleaseRefusedError] = []
+
+    @contextlib.contextmanager
+    def continue_after_refusal() -> Iterator[None]:
+        try:
+            yield
+        except ReleaseRefusedError as error:
+            refusals.append(error)
+
+    try:
+        with continue_after_refusal():
+            yield continue_after_refusal
+    except (RpcError, TemporaryFileError):
+        if not refusals:
+            raise
+    if refusals:
+        reasons = [reason for refusal in refusals for reason in refusal.reasons]
+        raise ReleaseRefusedError(reasons, is_permanent=any(refusal.is_permanent for refusal in refusals))
 
 
 def _check_versions(records: CampaignRecords) -> None:
@@ -118,14 +147,18 @@ async def _build_catalog_documents(
 
     def encode_documents() -> dict[str, bytes]:
         documents, converted_tables = {}, []
-        for name in tables:
-            parts = [index[name] for index in indexes]
-            schema, is_converted = choose_schema(name, [sample for part in parts for sample in part.schemas])
-            if is_converted:
-                converted_tables.append(name)
-            schema_path, leaves_path = format_index_paths(name)
-            documents[schema_path] = hats.encode_schema(schema)
-            documents[leaves_path] = encode_leaf_index(merge_leaf_records(part.leaves for part in parts))
+        with _collect_refusals() as continue_after_refusal:
+            for name in tables:
+                with continue_after_refusal():
+                    parts = [index[name] for index in indexes]
+                    samples = [sample for part in parts for sample in part.schemas]
+                    schema, is_converted = choose_schema(name, samples)
+                    if is_converted:
+                        converted_tables.append(name)
+                    schema_path, leaves_path = format_index_paths(name)
+                    documents[schema_path] = hats.encode_schema(schema)
+                    leaves = merge_leaf_records(part.leaves for part in parts)
+                    documents[leaves_path] = encode_leaf_index(leaves)
         settings = CollectionSettings(
             name=collection_name,
             patch_order=plan.patch_order,
