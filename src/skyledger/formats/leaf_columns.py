@@ -63,11 +63,14 @@ def wrap_ra(table: pa.Table, ra: NDArray[np.float64]) -> pa.Table:
 
 def take_rows(table: pa.Table, rows: IntArray) -> pa.Table:
     """`Table.take` concatenates a column's chunks, which above 2 GiB requires 64-bit offsets."""
-    if is_large_table(table):
-        table = table.cast(
-            pa.schema(field.with_type(_LARGE_TYPES.get(field.type, field.type)) for field in table.schema)
-        )
-    return table.take(convert_to_arrow(rows))
+    return (widen_offsets(table) if is_large_table(table) else table).take(convert_to_arrow(rows))
+
+
+def widen_offsets(table: pa.Table) -> pa.Table:
+    """Give the columns of text or bytes 64-bit offsets."""
+    return table.cast(
+        pa.schema(field.with_type(_LARGE_TYPES.get(field.type, field.type)) for field in table.schema)
+    )
 
 
 def is_large_table(table: pa.Table) -> bool:

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.formats.columns import combine_chunks, convert_to_arrow
+from skyledger.formats.leaf_columns import MAX_ARRAY_BYTES, widen_offsets
 from skyledger.plan.arrays import IntArray
 
 
@@ -23,8 +24,14 @@ class ColumnBlock(NamedTuple):
         return ColumnBlock(self.columns, self.values.take(convert_to_arrow(indexes.ravel())))
 
 
+def count_bytes(blocks: Iterable[ColumnBlock]) -> int:
+    return sum(block.values.get_total_buffer_size() for block in blocks)
+
+
 def build_blocks(table: pa.Table, columns: Sequence[int]) -> list[ColumnBlock]:
     """`columns` has the index of each column of `table` in the catalog's schema."""
+    if table.get_total_buffer_size() > MAX_ARRAY_BYTES:
+        table = widen_offsets(table)
     chunks = map(combine_chunks, table.columns)
     return merge_blocks(map(ColumnBlock, np.array(columns)[:, None], chunks))
 

@@ -30,6 +30,13 @@ class CatalogFile(NamedTuple):
         return CatalogFile(size, lambda offset, count: self.read_range(start + offset, count), digest)
 
 
+def wrap_contents(contents: bytes) -> CatalogFile:
+    async def read_range(offset: int, size: int) -> bytes:
+        return contents[offset : offset + size]
+
+    return CatalogFile(len(contents), read_range)
+
+
 class ReleaseFiles(Protocol):
     """One release that has a catalog. None means that it has no such file; an unreadable one is an error."""
 

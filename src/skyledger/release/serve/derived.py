@@ -91,7 +91,7 @@ def _find_builder(table: Table, path: str, read_leaves: LeafReader) -> tuple[str
     if table.has_margin and path == f"{hats.format_margin_directory(table.name)}/hats.properties":
         return path, build_margin_properties
     if path in (f"{directory}/{METADATA_NAME}", f"{directory}/{STATISTICS_NAME}"):
-        return (directory, build_summaries) if table.scan_cost <= MAX_STATISTICS_COST else None
+        return (directory, build_summaries) if 0 < table.scan_cost <= MAX_STATISTICS_COST else None
     if (parts := hats.parse_partition_path(path)) is None or parts[2] != ".parquet":
         return None
     if parts[0] == f"{directory}/dataset":

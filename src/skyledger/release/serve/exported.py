@@ -93,7 +93,10 @@ class ExportedRelease:
         return CatalogFile(version[0], read_range, self._checksums[path])
 
     async def open_manifest(self, block: int, is_patch_block: bool) -> CatalogFile:
-        return await self.open_document(layout.format_manifest_path(block, is_patch_block))
+        path = layout.format_manifest_path(block, is_patch_block)
+        if self._summary.is_candidate and path not in self._checksums:
+            raise InputError(f"block {block} is outside this candidate")
+        return await self.open_document(path)
 
     async def open_leaf(self, collection: Collection, patch: int) -> CatalogFile | None:
         table = collection.tables[CATALOG_OUTPUT]

@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import fcntl
 import logging
+import sys
+import termios
 from collections.abc import AsyncGenerator, Iterable
 
 from aiohttp import hdrs, web
@@ -18,7 +21,7 @@ MIN_CHUNK_BYTES = 1 << 15
 MAX_BUFFERED_BYTES = 16 << 20  # Shared by all downloads, so their chunks shrink as their number grows.
 STALL_TIMEOUT_S = 30.0  # For a client to read `MIN_CHUNK_BYTES`.
 
-_active_downloads: set[int] = set()
+_active_downloads: set[object] = set()
 
 
 def build_cache_headers(etag: str) -> dict[str, str]:
@@ -46,22 +49,22 @@ async def stream_file(
         response.set_status(web.HTTPPartialContent.status_code)
         response.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{file.size}"
     response.content_length = stop - start
+    return await send_chunks(request, response, iterate_file(file, start, stop))
 
-    async def read_chunks(offset: int) -> AsyncGenerator[Buffer, None]:
+
+async def iterate_file(file: CatalogFile, offset: int, stop: int) -> AsyncGenerator[Buffer, None]:
+    _active_downloads.add(download := object())
+    try:
         while offset < stop:
             share = max(MIN_CHUNK_BYTES, MAX_BUFFERED_BYTES // len(_active_downloads))
             size = min(CHUNK_BYTES, share, stop - offset)
             yield await file.read_range(offset, size)
             offset += size
-
-    _active_downloads.add(id(request))
-    try:
-        return await send_chunks(request, response, read_chunks(start))
     finally:
-        _active_downloads.remove(id(request))
+        _active_downloads.remove(download)
 
 
-async def iterate_chunks(parts: Iterable[bytes]) -> AsyncGenerator[bytes, None]:
+async def iterate_chunks(parts: Iterable[bytes]) -> AsyncGenerator[Buffer, None]:
     """Join small parts, and let other requests run between large ones."""
     pending = b""
     for part in parts:
@@ -83,9 +86,10 @@ async def send_chunks(
             async for chunk in chunks:
                 await response.prepare(request)  # After the first read, whose failure gets an error status.
                 for offset in range(0, len(chunk), MIN_CHUNK_BYTES):
-                    async with asyncio.timeout(STALL_TIMEOUT_S):
-                        await response.write(memoryview(chunk)[offset : offset + MIN_CHUNK_BYTES])
-    except (ConnectionError, TimeoutError):
+                    await _write_piece(
+                        request, response, memoryview(chunk)[offset : offset + MIN_CHUNK_BYTES]
+                    )
+    except ConnectionError:
         _abort_connection(request)
     except SkyledgerError as error:
         if not response.prepared:
@@ -93,6 +97,31 @@ async def send_chunks(
         logger.warning("aborting the response to %s: %s", request.path, error, extra={"path": request.path})
         _abort_connection(request)  # The client sees an incomplete body.
     return response
+
+
+async def _write_piece(request: web.Request, response: web.StreamResponse, piece: memoryview) -> None:
+    """A write resumes only once megabytes have left the socket, so its duration does not show a stall."""
+
+    def check_progress(previous_count: int) -> None:
+        if previous_count - (count := _count_undelivered_bytes(request)) < MIN_CHUNK_BYTES:
+            _abort_connection(request)
+        else:
+            timers.append(loop.call_later(STALL_TIMEOUT_S, check_progress, count))
+
+    loop = asyncio.get_running_loop()
+    first_count = _count_undelivered_bytes(request) + len(piece)
+    timers = [loop.call_later(STALL_TIMEOUT_S, check_progress, first_count)]
+    try:
+        await response.write(piece)
+    finally:
+        timers[-1].cancel()
+
+
+def _count_undelivered_bytes(request: web.Request) -> int:
+    if (transport := request.transport) is None or transport.is_closing():
+        return 0
+    count = fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
+    return transport.get_write_buffer_size() + int.from_bytes(count, sys.byteorder)
 
 
 def _abort_connection(request: web.Request) -> None:

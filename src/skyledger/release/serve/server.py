@@ -17,7 +17,7 @@ from skyledger.release import hats, layout
 from skyledger.release.collection.descriptions import COLLECTION_PATH, encode_collection
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.cache import LoadingCache
-from skyledger.release.serve.catalog import Catalog, ReleaseFiles, load_catalog
+from skyledger.release.serve.catalog import Catalog, ReleaseFiles, load_catalog, wrap_contents
 from skyledger.release.serve.pages.handlers import PageHandlers, accepts_html, send_page
 from skyledger.release.serve.pages.release import render_index
 from skyledger.release.serve.row_cache import RowCache
@@ -173,9 +173,8 @@ class _Handlers:
         catalog, name = await self._get_catalog(request.match_info["campaign"]), request.match_info["table"]
         if name not in catalog.collection.tables or not catalog.collection.is_indexed:
             raise web.HTTPNotFound(text=f"the release has no collection {name!r}")
-        return web.Response(
-            body=encode_collection(catalog.collection.tables[name]), content_type="text/plain"
-        )
+        file = wrap_contents(encode_collection(catalog.collection.tables[name]))
+        return await responses.stream_file(request, file, catalog.files.root_digest, "text/plain")
 
     async def get_file(self, request: web.Request) -> web.StreamResponse:
         catalog, path = await self._get_catalog(request.match_info["campaign"]), request.match_info["path"]
@@ -199,7 +198,8 @@ class _Handlers:
 
     async def get_summary(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
-        return web.json_response(body=layout.encode_json(await catalog.files.read_summary()))
+        file = wrap_contents(layout.encode_json(await catalog.files.read_summary()))
+        return await responses.stream_file(request, file, catalog.files.root_digest, "application/json")
 
     async def get_exclusions(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
@@ -210,17 +210,16 @@ class _Handlers:
     async def search_cone(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
         etag = catalog.files.root_digest
-        try:
-            query = cone.parse_query(request.query.items(), cone.compute_max_radius(catalog))
-            responses.check_preconditions(request, etag)
-            result = await self._searcher.search_cone(catalog, query)
-        except InputError as error:  # The standard reports a bad query in the document, not in the status.
-            return web.Response(body=votable.encode_error(str(error)), content_type="text/xml")
         response = web.StreamResponse(
             headers={hdrs.CONTENT_TYPE: "text/xml", **responses.build_cache_headers(etag)}
         )
-        chunks = responses.iterate_chunks(votable.encode_table(result.header, result.batches))
-        return await responses.send_chunks(request, response, chunks)
+        try:
+            query = cone.parse_query(request.query.items(), cone.compute_max_radius(catalog))
+            responses.check_preconditions(request, etag)
+            async with self._searcher.open_votable(catalog, query) as chunks:
+                return await responses.send_chunks(request, response, chunks)
+        except InputError as error:  # The standard reports a bad query in the document, not in the status.
+            return web.Response(body=votable.encode_error(str(error)), content_type="text/xml")
 
     async def show_search(self, request: web.Request) -> web.StreamResponse:
         return await self._pages.show_search(request, await self._get_catalog(request.match_info["campaign"]))

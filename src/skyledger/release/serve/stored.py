@@ -40,7 +40,7 @@ from skyledger.release.serve.catalog import CatalogFile
 from skyledger.release.serve.derived import DerivedFiles
 from skyledger.system.concurrency import gather_results, run_pipelined
 from skyledger.system.disk import Buffer
-from skyledger.system.errors import SkyledgerError
+from skyledger.system.errors import InputError, SkyledgerError
 
 logger = logging.getLogger(__name__)
 
@@ -113,7 +113,8 @@ class StoredRelease:
 
     async def open_manifest(self, block: int, is_patch_block: bool) -> CatalogFile:
         record = self._records[block]
-        assert record.seal is not None
+        if record.seal is None:
+            raise InputError(f"block {block} is outside this candidate")
         return self._open_file(record.seal.manifest, record.holders)
 
     async def open_leaf(self, collection: Collection, patch: int) -> CatalogFile | None:

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
-from skyledger.release.serve.blocks import ColumnBlock
+from skyledger.release.serve.blocks import ColumnBlock, count_bytes
 from skyledger.tables.arrow import get_column_metadata
 
 # The standard requires exactly one field with each of these UCD1 words, and fixes their types.
@@ -71,7 +71,8 @@ def encode_table(header: bytes, batches: Iterable[list[ColumnBlock]]) -> Iterato
     yield header
     for blocks in batches:
         column_count, row_count = sum(len(block.columns) for block in blocks), blocks[0].row_count
-        step = max(1, _CHUNK_VALUES // column_count)
+        # A list or a long text takes as long as its bytes would as numbers.
+        step = max(1, _CHUNK_VALUES // max(column_count, count_bytes(blocks) // (8 * row_count)))
         for start in range(0, row_count, step):
             rows = np.arange(start, min(start + step, row_count))
             cells = format_cells([block.take_rows(rows) for block in blocks] if step < row_count else blocks)
