@@ -171,10 +171,12 @@ class FakeCampaign:
     async def get_outline(self, campaign=None):
         return self.spec
 
-    async def request_publication(self, campaign, *, is_check_only):
+    async def request_publication(self, campaign, *, is_check_only, allows_mixed_software=False):
         if blocks := [block for block, record in self.blocks.items() if not record.seal]:
             return PublishReply([f"block {block} is not accepted" for block in blocks])
-        request = BuildRequest(await self.get_records(), await self.list_stale_peers(), is_check_only)
+        request = BuildRequest(
+            await self.get_records(), await self.list_stale_peers(), is_check_only, allows_mixed_software
+        )
         reply = await build_release(self.stores, request)
         if not is_check_only:
             self.release = self.release or reply.release
