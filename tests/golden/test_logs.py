@@ -8,6 +8,7 @@ import pytest
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.protocol.work import CompletionResult, CompletionStatus
 from skyledger.registry.machine import RegistryMachine
+from skyledger.specs.stored import remove_later_fields
 from tests.golden.files import RELEASE_DIRECTORIES, format_test_id
 
 
@@ -32,7 +33,7 @@ def convert_result(result):
         result.is_revoked,
         result.duplicate_jobs,
         is_conflict,
-        result.expected_schema,
+        remove_later_fields(result.expected_schema, 3),
         result.is_schema_final,
     )
 
