@@ -30,7 +30,7 @@ def count_bytes(blocks: Iterable[ColumnBlock]) -> int:
 
 def build_blocks(table: pa.Table, columns: Sequence[int]) -> list[ColumnBlock]:
     """`columns` has the index of each column of `table` in the catalog's schema."""
-    if table.get_total_buffer_size() > MAX_ARRAY_BYTES:
+    if table.nbytes > MAX_ARRAY_BYTES:
         table = widen_offsets(table)
     chunks = map(combine_chunks, table.columns)
     return merge_blocks(map(ColumnBlock, np.array(columns)[:, None], chunks))
