@@ -26,7 +26,7 @@ test-slow: .venv/installed-test
 test-known-bugs: MAX_TEST_PROCESSES = 14
 test-known-bugs: .venv/installed-test .venv/installed-earlier-builds
 	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/a5ad806/bin/skyledger SKYLEDGER_8131C54=$(CURDIR)/.venv/8131c54/bin/skyledger \
-		OTHER_PYARROW_PATH=$(CURDIR)/.venv/pyarrow-21 $(PYTEST) -m known_bug -rsX tests/known_bugs
+		$(PYTEST) -m known_bug -rsX tests/known_bugs
 
 test-examples: .venv/installed-test
 	$(BIN)/pytest examples
@@ -46,7 +46,6 @@ lint: .venv/installed-lint
 
 # A copy without the history lacks the earlier releases, and the scripts that need them then skip.
 .venv/installed-earlier-builds: | $(BIN)/pip
-	$(BIN)/pip install --quiet --no-deps --upgrade --target .venv/pyarrow-21 pyarrow==21.0.0
 	for commit in a5ad806 8131c54; do if git cat-file -e $$commit; then \
 		$(PYTHON) -m venv --clear .venv/$$commit && git archive --output .venv/$$commit.tar $$commit && \
 		.venv/$$commit/bin/pip install --quiet .venv/$$commit.tar || exit; fi; done

@@ -78,7 +78,6 @@ These checks found nothing:
 
 ## What remains
 
-- A shard whose leaves are all atypical can seal first and fix, say, an integer type. Patches with fractions then fail
-  at once, and only a new campaign widens the type. The smaller the shard, the likelier that is.
+- Numeric types now [widen](bug-narrow-first-schema.md). An atypical first shard can still fix, say, a missing column.
 - A completion with a converted leaf stores its packs twice, even if only the schema id differs. Caching the schema in the worker would avoid that.
 - Publication still compares schemas, for leaves that an earlier version stored without ids in their completions.

@@ -4,69 +4,41 @@
 Lyra's worker has 0.3 GB for jobs, and the other sites' have 8 GB. Some images exceed their first limit of 0.2
 GB, and then need 0.4 GB. After twice `fence_after_s`, their blocks move with the done jobs in them.
 The control gives Lyra's worker 8 GB.
-With `--schema`, Lyra's catalogs have an integer column that is a float elsewhere, and its done patch jobs are
-revoked.
 """
 
-import sys
-import time
 from itertools import groupby, pairwise
 
 from support import IS_CONTROL, Cluster, format_status, is_complete, log_message, run_check, wait_until
-
-IS_SCHEMA_CASE = "--schema" in sys.argv
 
 
 def check_revocation():
     with Cluster() as cluster:
         cluster.write_exposures(48)
-        if IS_SCHEMA_CASE:
-            cluster.write_file(
-                "pipeline/stacking.py",
-                f"""
-                import os, time
-                import pyarrow as pa
+        cluster.write_file(
+            "pipeline/calibration.py",
+            """
+            import time
 
-                def stack_images(job):
-                    # One patch of each of Lyra's shards is slow, and the other sites' patches start late.
-                    marker_name = "other" if job.site != "lyra" else "last" if job.patch % 4 == 3 else ""
-                    while not os.path.exists("{cluster.marker_directory}/" + marker_name):
-                        time.sleep(0.1)
-                    flux = 1 if job.site == "lyra" and not {IS_CONTROL} else 1.5
-                    return {{"catalog": pa.table({{"ra": [job.ra], "dec": [job.dec], "flux": [flux]}})}}
-            """,
-            )
-            cluster.slot_count, image = 8, ""
-        else:
-            cluster.write_file(
-                "pipeline/calibration.py",
-                """
-                import time
-
-                def calibrate_image(job):
-                    if job.exposure_id % 5 == 0:
-                        pixels = b"x" * (320 << 20)
-                        time.sleep(0.5)
-                    return {"image": b"1"}
-            """,
-            )
-            for name in cluster.list_nodes(roles=["worker"]):
-                cluster.node_options[name] = [
-                    "--memory-gb",
-                    0.3 if name == "lyra-worker-0" and not IS_CONTROL else 8,
-                ]
-            image = "memory_gb = 0.2\nmax_memory_gb = 1"
+            def calibrate_image(job):
+                if job.exposure_id % 5 == 0:
+                    pixels = b"x" * (320 << 20)
+                    time.sleep(0.5)
+                return {"image": b"1"}
+        """,
+        )
+        for name in cluster.list_nodes(roles=["worker"]):
+            cluster.node_options[name] = [
+                "--memory-gb",
+                0.3 if name == "lyra-worker-0" and not IS_CONTROL else 8,
+            ]
+        image = "memory_gb = 0.2\nmax_memory_gb = 1"
         cluster.start_cluster()
         cluster.submit_campaign(
             "dr1", image=image, policy="fence_after_s = 15", sky="patch_order = 7\nshard_order = 5"
         )
-        start_time, counts = time.time(), []
+        counts = []
 
         def record_status():
-            if IS_SCHEMA_CASE:
-                for marker_name, delay_s in (("other", 15), ("last", 30)):
-                    if time.time() - start_time > delay_s:
-                        (cluster.marker_directory / marker_name).touch()
             if status := cluster.get_status():
                 counts.append(status["done_job_count"])
             return is_complete(status)
