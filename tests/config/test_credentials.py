@@ -58,6 +58,8 @@ def test_credential_in_text_is_described_without_its_value(text):
         'token_lyra = "SECRET"',
         'archive_pass = "SECRET"',
         'headers = [["X-Api-Key", "SECRET"]]',
+        'mask_db_password = "SECRET"',
+        'mask_service_token = "SECRET"',
         'env = [{ name = "API_TOKEN", value = "SECRET" }]',
         'auth = ["user", "SECRET"]',
         'credentials = { archive = "SECRET" }',

@@ -3,15 +3,18 @@
 import asyncio
 import errno
 from contextlib import nullcontext
+from unittest import mock
 
 import pytest
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.spool import SPOOL_ROWS
 from skyledger.protocol.store import SEAL_BLOCK
 from skyledger.protocol.work import REPORT_WORK
+from skyledger.registry.spool import RowSpool
 from skyledger.system.clock import get_time
 from tests.simulation.cluster import run_cluster
 from tests.simulation.invariants.violations import ViolationError
@@ -59,6 +62,29 @@ async def test_followers_hold_the_rows_until_their_block_is_accepted(cluster):
     await finish_without_loss(cluster)
     hosts = cluster.list_hosts(LYRA, Role.REGISTRY)
     await cluster.wait_until(lambda: not any(map(list_spool, hosts)), "the spools are empty")
+
+
+@pytest.mark.slow
+@simulate_cluster(**OPTIONS)
+async def test_status_names_a_registry_node_until_it_has_restored_its_spool(cluster):
+    async def list_repairs():
+        await asyncio.sleep(6)
+        problems = (await cluster.operators[LYRA].get_status()).problem_details
+        return [problem.cause for problem in problems if problem.kind == ProblemKind.REPAIR]
+
+    async def read_slowly(*_):
+        await is_released.wait()
+        return await read_any_copy(*_)
+
+    await spool_without_sealing(cluster)
+    host, is_released, read_any_copy = list_followers(cluster)[0], asyncio.Event(), RowSpool._read_any_copy
+    host.wipe_disk()
+    assert host.name in "".join(await list_repairs())
+    with mock.patch.object(RowSpool, "_read_any_copy", read_slowly):
+        host.start()
+        assert host.name in "".join(await list_repairs())
+        is_released.set()
+    assert await list_repairs() == []
 
 
 async def wipe_each_node_in_turn(cluster):

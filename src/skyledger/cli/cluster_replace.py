@@ -18,6 +18,7 @@ from skyledger.config.hosts import split_address
 from skyledger.deploy.replacement import (
     check_node_is_down,
     choose_incarnation,
+    is_replacement_running,
     validate_replacement,
     write_replacement,
 )
@@ -43,8 +44,10 @@ def replace_node(
 
     async def prepare_replacement() -> int:
         async with open_operator_network(cluster, cluster_path.parent, site) as network:
-            await check_node_is_down(network, node)
-            return await choose_incarnation(network, cluster, name)
+            is_running = await is_replacement_running(cluster, network.identity.site, node, address)
+            if not is_running:
+                await check_node_is_down(network, node)
+            return await choose_incarnation(network, cluster, name, is_running=is_running)
 
     if not is_repeated:
         incarnation = run_coroutine(prepare_replacement())

@@ -20,9 +20,10 @@ _SECRET_NAME = re.compile(
 )
 # Words separated by spaces. These have ordinary meanings too, so only an opaque value is refused.
 _AMBIGUOUS_NAME = re.compile(r"\b(tokens?|password|secret|bearer|api key)\b|\b(auth|pass|pwd)$")
-# Switches, and the tokens of parsers and language models.
-_ORDINARY_WORD = re.compile(
-    "no|ask|use|has|is|per|max|min|pad|bos|eos|unk|sep|cls|mask|null|missing|comment|start|end|stop"
+# Switches, and the tokens of parsers and language models. Only an opaque value of these is refused.
+_ORDINARY_NAME = re.compile(
+    r"^(no|ask|use|has|is) |\b(no|ask|use) \w+$"
+    r"|\b(per|max|min|pad|bos|eos|unk|sep|cls|mask|null|missing|comment|start|end|stop) (.* )?tokens?$"
 )
 _SIGNATURE_NAME = re.compile(r"sig|.*signature|.*accesskeyid|authz?|hmac|j?sessionid|phpsessid|pass|pwd")
 _SMALL_NUMBER = re.compile(r"\d{1,3}(\.\d*)?")
@@ -47,7 +48,7 @@ _CREDENTIAL_FORMATS = {
     "a GitHub token": re.compile(r"gh[pousr]_[A-Za-z0-9]{30}|github_pat_\w{20}"),
     "a GitLab token": re.compile(r"glpat-[\w-]{20}"),
     "a Rubin Science Platform token": re.compile(r"gt-[\w-]{22}\.[\w-]{22}"),
-    "an authorization header": re.compile(r"uthorization: *\w+ +[^\s$`{\"']"),
+    "an authorization header": re.compile(r"""uthorization["']?: *b?["']?\w+ +[^\s$`{"']"""),
 }
 # In reversed text, these patterns have a literal prefix.
 _REVERSED_NAMES = re.compile(r"= *([\w.-]+)"), re.compile(r""":["']?([A-Za-z][\w-]*)""")
@@ -90,7 +91,8 @@ def _scan_text(text: str) -> str | None:
 
 def find_message_credential(text: str) -> str | None:
     """Also search the options of a command, which `subprocess` quotes as a list."""
-    return find_credential(text) or _find_setting(re.sub(r"""["'], ["']""", " ", text))
+    text = re.sub(r"""\\+(?=["'])""", "", text)  # A message may quote a JSON document.
+    return find_credential(text) or _find_setting(re.sub(r"""["'], b?["']""", " ", text))
 
 
 def find_named_credential(name: str, value: object) -> str | None:
@@ -126,6 +128,8 @@ def list_document_credentials(value: Any, key: str = "", name: str = "") -> Iter
 
 
 def is_secret_variable(name: str, value: str) -> bool:
+    """Nothing expands the value of a variable, so "$x" is no reference there."""
+    value = value if "/" in value else value.lstrip("$`{<")
     prefix, _, last_word = name.rpartition("_")
     return _is_secret(name, value) or bool(prefix and _is_signature(last_word, value))
 
@@ -135,21 +139,21 @@ def may_name_secret(name: str) -> bool:
 
 
 @lru_cache(maxsize=1024)
-def _split_words(name: str) -> tuple[str, ...]:
-    """Return none if one of them shows that the name is not a secret's."""
-    words = tuple(word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name))
-    return () if any(map(_ORDINARY_WORD.fullmatch, words)) else words
+def _separate_words(name: str) -> str:
+    return " ".join(re.findall(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])", name)).lower()
 
 
 def _is_secret_name(name: str) -> bool:
-    is_password = name.lower().endswith(("db_pass", "db_pwd", "sshpass", "mysql_pwd"))
-    return is_password or bool(_SECRET_NAME.search("".join(_split_words(name))))
+    if name.lower().endswith(("db_pass", "db_pwd", "sshpass", "mysql_pwd")):
+        return True
+    words = _separate_words(name)
+    return not _ORDINARY_NAME.search(words) and bool(_SECRET_NAME.search(words.replace(" ", "")))
 
 
 def _is_secret(name: str, value: str) -> bool:
     if _is_secret_name(name):
         return not _REFERENCE.fullmatch(value)
-    is_ambiguous = _AMBIGUOUS_NAME.search(" ".join(_split_words(name)))
+    is_ambiguous = _AMBIGUOUS_NAME.search(_separate_words(name))
     return bool(is_ambiguous and _OPAQUE_VALUE.fullmatch(value.rpartition(":")[2]))
 
 

@@ -1,15 +1,18 @@
 """Moves a node's name to a replacement machine (R12.6)."""
 
 import asyncio
+import copy
 import tempfile
 from pathlib import Path
 from typing import Any
 
 import tomlkit
+from msgspec.structs import replace
 
 from skyledger.config.cluster import MAX_INCARNATION, ClusterConfig, Node, Role
 from skyledger.config.hosts import expand_ranges, replace_in_range, split_address, validate_address
 from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.net.sockets import Connector, DialError
 from skyledger.node.stamp import write_file
 from skyledger.protocol.deployment import DESCRIBE_NODE, GET_INCARNATION
 from skyledger.system.disk import LocalDisk
@@ -32,6 +35,24 @@ def validate_replacement(cluster: ClusterConfig, name: str, address: str | None)
             raise InputError(f"--address: {address!r} is already used by {node.name}")
 
 
+async def is_replacement_running(cluster: ClusterConfig, site: str, node: Node, address: str) -> bool:
+    """A call cannot tell, because a site with the new address relays it to the replacement."""
+
+    async def is_listening(target: Node) -> bool:
+        (moved_cluster := copy.deepcopy(cluster)).move_node(target)
+        connector = Connector(moved_cluster, site, f"{site}-operator")
+        try:
+            (await connector.open_transport(target, PROBE_TIMEOUT_S)).close()
+        except DialError:
+            return False
+        return True
+
+    host, port = split_address(address)
+    if (host, port) == (node.host, node.port) or not await is_listening(replace(node, host=host, port=port)):
+        return False
+    return not await is_listening(node)
+
+
 async def check_node_is_down(network: Network, node: Node) -> None:
     """This catches a wrong name. Safety does not depend on the machine staying down."""
     try:
@@ -42,7 +63,9 @@ async def check_node_is_down(network: Network, node: Node) -> None:
     raise SkyledgerError(f"{node.name} still answers at {node.address}; stop it first")
 
 
-async def choose_incarnation(network: Network, cluster: ClusterConfig, name: str) -> int:
+async def choose_incarnation(
+    network: Network, cluster: ClusterConfig, name: str, *, is_running: bool = False
+) -> int:
     """Ask the registry nodes too, because this copy of the file may lack an earlier replacement."""
 
     async def fetch_incarnation(peer: str) -> int:
@@ -53,7 +76,7 @@ async def choose_incarnation(network: Network, cluster: ClusterConfig, name: str
 
     peers = cluster.list_registry_nodes(cluster.sites)
     incarnations = await asyncio.gather(*(fetch_incarnation(peer) for peer in peers if peer != name))
-    incarnation = max(cluster.get_incarnation(name), *incarnations) + 1
+    incarnation = max(cluster.get_incarnation(name) + 1, max(incarnations) + (not is_running))
     if incarnation > MAX_INCARNATION:
         raise InputError(f"incarnations.{name}: {incarnation} exceeds the limit of {MAX_INCARNATION}")
     return incarnation

@@ -80,6 +80,9 @@ def _take_rows(
     """Add the packs of `jobs` to `packs`, and return their rows with indexes into those."""
     table = source.table.take(convert_to_arrow(jobs))
     columns = dict(zip(table.column_names, table.columns, strict=True))
+    # Parquet stores a whole dictionary, and the reason of another row may have a credential.
+    reasons = columns["exclusion_reason"]
+    columns["exclusion_reason"] = reasons.cast(pa.string()).dictionary_encode()
     campaigns, codes = decode_origins(table)
     columns[REUSED_FROM] = encode_strings(codes, [*campaigns, source.campaign])
     for column, names in source.pack_columns.items():

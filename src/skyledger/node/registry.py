@@ -137,6 +137,7 @@ class RegistryNode:
             _describe_group(self.ledger_group),
             disk_failure=self._get_disk_failure(),
             restore_failure=self._spool.describe_restore_failure(),
+            is_restoring=self._spool.is_restoring(),
         )
 
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:

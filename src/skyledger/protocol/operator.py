@@ -167,6 +167,7 @@ class NodeStatus(msgspec.Struct):
     ledger: GroupStatus
     disk_failure: str | None = None
     restore_failure: str | None = None  # Why its spool lacks files.
+    is_restoring: bool = False
 
 
 class CampaignOutline(Message, frozen=True):

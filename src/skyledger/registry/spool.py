@@ -64,6 +64,7 @@ class RowSpool:
         self._is_loaded = asyncio.Event()
         self._damaged_since: dict[SpoolFile, float] = {}  # Those of `_files` whose last read failed.
         self._restore_errors: dict[SpoolFile, str] = {}
+        self._is_sweep_restoring = False
         self._down_since: dict[str, float] = {}  # By holder.
         self._silent_peers: set[str] = set()  # Reads try them last, or each would wait for a timeout.
         self._disk_calls = asyncio.Semaphore(MAX_DISK_CALLS)
@@ -82,6 +83,10 @@ class RowSpool:
         if error := next(reversed(self._restore_errors.values()), None):
             return f"cannot restore {len(self._restore_errors)} of its spool files: {error}"
         return None
+
+    def is_restoring(self) -> bool:
+        """Return whether the node may lack a file that it should hold, as of the latest sweep."""
+        return not self._is_loaded.is_set() or self._is_sweep_restoring
 
     async def run(self) -> None:
         await self._is_loaded.wait()
@@ -155,7 +160,9 @@ class RowSpool:
         self._restore_errors = {file: error for file, error in self._restore_errors.items() if file in files}
         for file, holders in files.items():
             if not self._is_intact(file) or file in self._restore_errors:
+                self._is_sweep_restoring = True
                 await self._restore_file(file, holders)
+        self._is_sweep_restoring = False
 
     async def _find_down_holders(self) -> list[str]:
         async def is_down(node: str) -> bool:

@@ -32,6 +32,7 @@ class NodeHealthMonitor:
         )
         self._network = context.network
         self._statuses: dict[str, NodeStatus] = {}  # Has only the nodes that answered the last poll.
+        self._unanswered_nodes: set[str] = set()  # The others, once they have been polled.
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
@@ -59,6 +60,9 @@ class NodeHealthMonitor:
         self._statuses.pop(node, None)
         if status:
             self._statuses[node], self._last_report_times[node] = status, get_time()
+            self._unanswered_nodes.discard(node)
+        else:
+            self._unanswered_nodes.add(node)
         return POLL_INTERVAL_S
 
     def _find_problems(self) -> Iterator[Problem]:
@@ -77,6 +81,17 @@ class NodeHealthMonitor:
                 ProblemKind.SILENT_NODE,
                 f"{format_stores(stores)}: the store responds, but its front end process does not",
                 "restart each of these stores",
+            )
+        restoring_nodes = self._unanswered_nodes.difference(registries).union(
+            node
+            for node, status in self._statuses.items()
+            if status.is_restoring or not (status.registry.is_voter and status.ledger.is_voter)
+        )
+        if restoring_nodes:
+            yield Problem(
+                ProblemKind.REPAIR,
+                f"{format_stores(sorted(restoring_nodes))}: registry node is down or restoring its data",
+                "wait for this to end before you reboot another registry node or replace its disk",
             )
         for node, status in sorted(self._statuses.items()):
             if failure := status.disk_failure:
