@@ -46,13 +46,15 @@ class LedgerMachine:
     def __init__(self) -> None:
         self.ledger = Ledger()
         self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry.
+        self._entry_version = 0  # Of the entry that is being applied.
         self._request_refusals: dict[bytes, str | None] = {}
         self.on_change: Callable[[], None] = lambda: None
         self.on_upgrade: Callable[[int], None] = lambda _: None
 
     def apply(self, index: int, data: bytes) -> Decision:
         proposal = PROPOSAL_CODEC.decode(data)
-        self._raise_version(read_version(data))
+        self._entry_version = read_version(data)
+        self._raise_version(self._entry_version)
         self.ledger.sequence = index
         decision = self._decide_proposal(index, proposal)
         if campaign := self.ledger.latest_campaign:
@@ -206,7 +208,7 @@ class LedgerMachine:
         for record in records:
             campaign.put_record(record, self.ledger.sequence)
         if records:
-            action_count = len(campaign.actions) if self.cluster_version > 3 else None  # As first applied.
+            action_count = len(campaign.actions) if self._entry_version > 3 else None  # As first applied.
             event = OwnershipEvent(proposal.time, command.reason, previous_owner, records, action_count)
             campaign.append_event(event, self.ledger.sequence)
 
