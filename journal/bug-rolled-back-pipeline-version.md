@@ -17,4 +17,5 @@ The last two have no test of their own.
 **Cost.** 16 bytes in each report, and the numbers of its excluded jobs. No stored format changes. Wrong results that an earlier build accepted under a label that was used again cannot be detected.
 
 **Second round.** An independent tester (a model) of the fix published an exclusion that a restore had undone, because `_check_ledger_facts` accepts any exhausted job.
-It should do so only for the policy's own exclusions. Time ran out (`tests/known_bugs/known/rolled_back_exclusion_is_published.py`).
+A report now has each leased exclusion's reason, and whether the policy made it. An operator's needs that job and reason in the ledger; the policy's needs
+an exhausted job and `on_exhausted = "exclude"`. The tests are `test_exhausted_job_gets_no_exclusion_that_the_ledger_lacks` and `tests/registry/test_exclusions.py`.

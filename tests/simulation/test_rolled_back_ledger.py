@@ -6,11 +6,13 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from skyledger.client.jobs import JobsClient, merge_job_sets
 from skyledger.registry.leader.outcomes import OutcomeRecorder
 from skyledger.system.errors import ReleaseRefusedError
 from skyledger.worker.leases import LeaseTable
 from tests.simulation.cluster import SimulatedCluster
-from tests.simulation.scripting import count_done_jobs, simulate_cluster
+from tests.simulation.scripting import count_done_jobs, simulate_cluster, wait_until_blocked
+from tests.simulation.settings import LYRA
 from tests.simulation.test_stalls import SHORT_JOBS
 
 pytestmark = pytest.mark.slow
@@ -40,6 +42,22 @@ def test_outcome_of_an_unknown_pipeline_or_exclusion_is_refused(lease_changes, p
         await cluster.finish_campaign()
 
     run_script()
+
+
+@simulate_cluster(pipeline=SHORT_JOBS)
+async def test_exhausted_job_gets_no_exclusion_that_the_ledger_lacks(cluster) -> None:
+    cluster.pipeline.failing_jobs = {(int(cluster.plan.exposures.ids[0]), 0): "unreadable"}
+    await cluster.submit_campaign()
+    await wait_until_blocked(cluster)
+    client = await JobsClient.connect(cluster.operators[LYRA], None)
+    ((site, group),) = await client.list_failures()
+    ((block, jobs),) = merge_job_sets(group.exhausted).items()
+    progress = cluster.find_leader(site).node.registry.latest_campaign.progress[block]
+    with alter_leases({"exclusion_reason": "undone"}, {}) as add_lease:
+        await client.exclude_jobs({block: jobs}, "corrupt")
+        await asyncio.sleep(3)
+        assert add_lease.called and not progress.done & jobs
+    await cluster.finish_campaign()
 
 
 @simulate_cluster(pipeline=SHORT_JOBS)

@@ -43,6 +43,7 @@ class Lease(Message, frozen=True):
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
     resources: Resources = NO_RESOURCES  # The resources that each job needs.
     is_probe: bool = False  # The job is already done, and tests the machine. Only a sample reports it (R20).
+    is_policy_exclusion: bool = False  # `exclusion_reason` is from `on_exhausted`, not from an operator.
 
 
 class HeldLease(Message, frozen=True):
@@ -229,6 +230,14 @@ class FetchUsage(Message, frozen=True):
     waiting_slot_seconds: Annotated[float, Meta(ge=0, le=1e15)]
 
 
+class LeasedExclusion(Message, frozen=True):
+    """Jobs of a completion that the worker excluded because a `Lease` with these values said so."""
+
+    jobs: tuple[Annotated[int, Meta(ge=0, lt=1 << 32)], ...]
+    reason: str
+    is_policy_exclusion: bool
+
+
 class ReportRequest(Message, frozen=True):
     completions: list[Completion]
     failures: list[Failure]
@@ -237,7 +246,7 @@ class ReportRequest(Message, frozen=True):
     store_generation: StoreGeneration | None = None  # The latest that the worker knew before its upload.
     # A worker can outlive a restore of the ledger from a backup, so the leader checks these two.
     pipeline_digest: bytes = b""  # The `hash_pipeline` of all outcomes.
-    leased_exclusions: tuple[Annotated[int, Meta(ge=0, lt=1 << 32)], ...] = ()  # See `exclusion_reason`.
+    leased_exclusions: tuple[LeasedExclusion, ...] = ()
     pack_copies: int | None = None  # How many copies of each pack the worker stored. None without an upload.
 
     @property

@@ -13,7 +13,7 @@ from skyledger.protocol.files import FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage, StoreBytes
 from skyledger.protocol.records import BlockRecord, CatalogSchema
-from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus, Failure
+from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus, Failure, LeasedExclusion
 from skyledger.registry.block_states import ASSIGNED_STATES, BlockState
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
@@ -116,6 +116,17 @@ class SiteCampaign:
     def remove_excluded_jobs(self, block: int, jobs: BitMap) -> BitMap:
         for excluded, _ in self.ledger.exclusions.get(block, ()):
             jobs = jobs - excluded
+        return jobs
+
+    def select_unauthorized_jobs(self, block: int, epoch: int, exclusion: LeasedExclusion) -> BitMap:
+        """Return the needed jobs of `exclusion` for which this log has no such exclusion or exhaustion."""
+        jobs = self.select_needed_jobs(block, epoch, BitMap(exclusion.jobs))
+        if exclusion.is_policy_exclusion:
+            progress = self.progress.get(block)
+            return jobs - progress.exhausted if progress and self.policy.on_exhausted == "exclude" else jobs
+        for excluded, reason in self.ledger.exclusions.get(block, ()):
+            if reason == exclusion.reason:
+                jobs = jobs - excluded
         return jobs
 
     def is_current_failure(self, failure: Failure) -> bool:

@@ -16,7 +16,7 @@ from skyledger.pipeline.environment.digests import CHANGED_DIGEST
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
-from skyledger.protocol.work import Completion, Failure
+from skyledger.protocol.work import Completion, Failure, LeasedExclusion
 from skyledger.system.disk import Buffer
 from skyledger.worker.leases import LeaseState, encode_jobs
 from skyledger.worker.results import ByteColumn, LeafSummary, Results
@@ -70,14 +70,15 @@ class CompletionBuffer:
             for lease, parts in self._parts.items()
         ]
 
-    def list_leased_exclusions(self) -> tuple[int, ...]:
+    def list_leased_exclusions(self) -> tuple[LeasedExclusion, ...]:
         """Return the jobs that the leader has told this worker to exclude."""
         return tuple(
-            job
+            LeasedExclusion(
+                tuple(lease.jobs[part.results.indexes].tolist()), reason, lease.grant.is_policy_exclusion
+            )
             for lease, parts in self._parts.items()
-            if lease.grant.exclusion_reason is not None
+            if (reason := lease.grant.exclusion_reason) is not None
             for part in parts
-            for job in lease.jobs[part.results.indexes].tolist()
         )
 
     def convert_leaves(self, schema: CatalogSchema | None) -> list[tuple[LeaseState, TimedResults]]:

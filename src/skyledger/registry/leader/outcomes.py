@@ -5,8 +5,6 @@ import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext
 
-from pyroaring import BitMap
-
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, ReportResult
 from skyledger.protocol.work import Completion, CompletionResult, Failure, ReportReply, ReportRequest
@@ -96,9 +94,8 @@ class OutcomeRecorder:
                 ErrorCode.REVOKED, f"campaign {campaign.name} has no such plan or pipeline version"
             )
         self._context.get_campaign_of_block(outcome.campaign, outcome.block)
-        if request.leased_exclusions and campaign.is_assigned(outcome.block, outcome.epoch):
-            jobs = campaign.select_runnable_jobs(outcome.block, BitMap(request.leased_exclusions))
-            if jobs:
+        for exclusion in request.leased_exclusions:
+            if jobs := campaign.select_unauthorized_jobs(outcome.block, outcome.epoch, exclusion):
                 raise RpcError(ErrorCode.REVOKED, f"job {jobs[0]} of block {outcome.block} is not excluded")
 
     def _build_entries(self, request: ReportRequest) -> list[Entry]:

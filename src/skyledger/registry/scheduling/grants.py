@@ -226,6 +226,8 @@ class GrantBuilder:
                 exclusion_reason=exclusion_reason,
                 resources=resources,
                 is_probe=is_probe,
+                is_policy_exclusion=lease.is_exclusion
+                and bool(self.campaign.remove_excluded_jobs(block, jobs)),
             )
         )
         return lease
