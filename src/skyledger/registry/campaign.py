@@ -292,13 +292,19 @@ class SiteCampaign:
             self.seals[block] = self.progress[block].seal or seal
             self._sealed_job_count += self.count_sealed_jobs(block)
 
-    def record_receipt(self, receipt: Receipt) -> None:
+    def record_receipt(self, receipt: Receipt, *, replaces_manifest: bool = True) -> None:
         manifest = receipt.seal.manifest
         previous = self.state.receipts.get(manifest.block)
-        if previous is None or (previous.seal.manifest.epoch, previous.has_inputs) < (
-            manifest.epoch,
-            receipt.has_inputs,
-        ):
+        if previous is None:
+            is_newer = True
+        elif previous.seal.manifest.epoch != manifest.epoch:
+            is_newer = previous.seal.manifest.epoch < manifest.epoch
+        elif replaces_manifest and previous.seal.manifest != manifest:
+            # A site that was restored from a backup seals a block again under the same epoch.
+            is_newer = previous.seal != self.ledger.records[manifest.block].seal
+        else:
+            is_newer = previous.has_inputs < receipt.has_inputs
+        if is_newer:
             self.state.receipts[manifest.block] = receipt
             self._undeclared_blocks.add(manifest.block)
 
@@ -326,6 +332,10 @@ class SiteCampaign:
                 self.state.slot_seconds.redone += progress.slot_seconds
         elif record.seal is not None:
             self.progress.pop(record.block, None)
+            if (seal := self.get_local_seal(record.block)) and seal.manifest != record.seal.manifest:
+                for reader in self.graph.readers[record.block]:
+                    if (progress := self.progress.get(reader)) and progress.done:
+                        progress.has_replaced_input = True
         if record.block not in self.progress:
             self._sealed_job_count -= self.count_sealed_jobs(record.block)
             self.seals.pop(record.block, None)

@@ -82,7 +82,9 @@ class RegistryMachine:
             case entries.BlockMatched(campaign, block, epoch):
                 self.campaigns[campaign].record_match(block, epoch)
             case Receipt():
-                self.campaigns[entry.seal.manifest.campaign].record_receipt(entry)
+                self.campaigns[entry.seal.manifest.campaign].record_receipt(
+                    entry, replaces_manifest=read_version(data) > 3
+                )
             case LedgerDelta() if self.ledger.can_apply(entry):
                 self._copy_ledger(entry)
             case entries.PlanHeld(campaign):

@@ -30,6 +30,8 @@ class BlockProgress(StoredArray):
     exhausted: BitMap = msgspec.field(default_factory=BitMap)  # Out of attempts, and not done.
     excluded: Annotated[BitMap, AddedIn(2)] = msgspec.field(default_factory=BitMap)  # A subset of `done`.
     spooled_rows: Annotated[list[SpooledRows], AddedIn(3)] = []  # The files that the entries in `rows` name.
+    # Done jobs read a manifest that the ledger did not accept. Only a restore from a backup causes that.
+    has_replaced_input: Annotated[bool, AddedIn(4)] = False
 
     def get_state(self, job_count: int) -> BlockState:
         if self.pending_owner is not None:

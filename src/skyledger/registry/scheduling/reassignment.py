@@ -127,6 +127,9 @@ class ReassignmentMachine:
         reports = {name: event.reports[name] for name in sites}
         if command := self._plan_fence(campaign, reports, event.silent_seconds):
             return [command]
+        if readers := [block for block, item in campaign.progress.items() if item.has_replaced_input]:
+            moves = [campaign.describe_move(block, site) for block in readers]
+            return [Reassign(campaign.name, MoveReason.LOSS, site, moves)]
         if moves := self._plan_stall_reassignment(campaign, reports, now):
             return [Reassign(campaign.name, MoveReason.STALL, site, moves)]
         if scheduler is None or site in modes.fenced:

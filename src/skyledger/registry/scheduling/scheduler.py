@@ -311,13 +311,17 @@ class Scheduler:
             self._ownership_sequence = ledger.ownership_sequence
             self.queue.start_rebuild()
             return
-        # The site's own blocks were readable before they were accepted.
-        records = [
-            item
-            for item in ledger.list_changed_records(base_sequence)
-            if item.block in self.campaign.state.receipts
-        ]
-        self._refresh_blocks(sorted({reader for record in records for reader in readers[record.block]}))
+        blocks: set[int] = set()
+        for record in ledger.list_changed_records(base_sequence):
+            if record.block in self.campaign.state.receipts:
+                blocks.update(readers[record.block])
+            elif record.owner == self.campaign.site:
+                # The site's own blocks were sealed and readable, unless it was restored from a backup.
+                blocks.update(
+                    itertools.filterfalse(self.campaign.progress.__contains__, readers[record.block])
+                )
+                blocks.update({record.block} & self.queue.unleased.keys())
+        self._refresh_blocks(sorted(blocks))
 
     def _follow_actions(self) -> None:
         campaign = self.campaign
