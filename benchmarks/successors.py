@@ -64,7 +64,7 @@ async def run_campaign(client: OperatorClient, config: CampaignConfig, omitted: 
         await asyncio.sleep(POLL_INTERVAL_S)
     accepted_at = time.monotonic()
     request, _ = await client.build_submission(config, plan, ancestry)
-    estimate = await asyncio.to_thread(estimate_reuse, ancestry, plan, request)
+    estimate = await estimate_reuse(client, ancestry, plan, request)
     estimate_s = time.monotonic() - accepted_at
     result = await read_result(client, config.name, plan)
     print(

@@ -8,14 +8,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from skyledger.config.campaign import Policy
-from skyledger.config.reuse import RerunConfig
 from skyledger.plan.builder import assemble_plan
 from skyledger.registry.checkpoints import CheckpointPlanner
-from tests.simulation.pipeline import PIPELINE
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, ONLY_LYRA, SKY
 from tests.simulation.successors import build_variant_plan, submit_plan
-from tests.simulation.test_successors import EXPOSURE, FAST
+from tests.simulation.test_successors import FAST
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
@@ -61,26 +59,3 @@ async def test_partly_reused_blocks_stop_at_max_unaccepted_jobs(cluster):
         )
         await asyncio.sleep(60)
         assert 0 < len(cluster.pipeline.start_counts) < changed_image_count / 2
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="5.17: the estimate assumes one origin for each block")
-@simulate_cluster(**FAST)
-async def test_dry_run_applies_a_rerun_rule_to_a_minority_of_a_block(cluster):
-    await submit_plan(cluster, "a", build_variant_plan(cluster, [EXPOSURE]))
-    await cluster.wait_for_acceptance()
-    plan = build_variant_plan(cluster)  # Version 2 runs only the added exposure and its patches.
-    plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, version="2"))
-    waiver = replace(
-        PIPELINE,
-        image=replace(PIPELINE.image, reuse_versions=("1",)),
-        patch=replace(PIPELINE.patch, reuse_versions=("1",)),
-    )
-    await submit_plan(cluster, "b", plan, reuse_from="a", pipeline=waiver)
-    await cluster.wait_for_acceptance()
-    await cluster.publish_release()
-    estimate = await submit_plan(
-        cluster, "c", plan, reuse_from="b", pipeline=waiver, rerun=RerunConfig(version="2")
-    )
-    await cluster.wait_for_acceptance()
-    await cluster.publish_release()
-    assert estimate.reused_job_count == (await cluster.operators[LYRA].get_status()).reused_job_count

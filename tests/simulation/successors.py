@@ -48,7 +48,7 @@ async def submit_plan(
     cluster.has_one_plan = False
     await client.submit_campaign(config, plan, ancestry)
     cluster.plan = plan
-    return estimate_reuse(ancestry, plan, request)
+    return await estimate_reuse(client, ancestry, plan, request)
 
 
 class RandomSuccession:

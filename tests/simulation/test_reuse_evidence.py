@@ -15,6 +15,7 @@ from skyledger.protocol.release import CandidateSelection
 from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.specs.pipeline import ExternalInputSpec
+from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import ReleaseRefusedError
 from skyledger.worker.external_inputs import FileHasher
 from tests.simulation.invariants.reuse import read_accepted_rows
@@ -166,6 +167,25 @@ def test_only_the_readers_of_replaced_contents_run_again(tmp_path):
         write_flats(tmp_path)
         assert await run_campaign(cluster, "d", plan, reuse_from="c") == set()
         assert {row["reused_from"] for row in read_rows(cluster).values()} == {"a"}
+
+    run_script()
+
+
+@pytest.mark.slow
+def test_hung_mount_during_a_check_costs_no_result(tmp_path):
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster):
+        await run_campaign(
+            cluster, "a", plan := build_plan(cluster, external_inputs={"flat": write_flats(tmp_path)})
+        )
+
+        async def hang_on_one_machine(coroutines):
+            if get_current_process().name.endswith("-0"):
+                await asyncio.Event().wait()
+            return await gather_results(coroutines)
+
+        with mock.patch("skyledger.worker.file_checks.gather_results", hang_on_one_machine):
+            assert await asyncio.wait_for(run_campaign(cluster, "b", plan, reuse_from="a"), 60) == set()
 
     run_script()
 

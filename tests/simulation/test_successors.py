@@ -20,7 +20,7 @@ from skyledger.system.errors import InputError
 from tests.simulation import pipeline
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.invariants.reuse import read_accepted_rows
-from tests.simulation.pipeline import JobKey
+from tests.simulation.pipeline import PIPELINE, JobKey
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, build_shared_expander
 from tests.simulation.successors import build_variant_plan, submit_plan
@@ -284,3 +284,26 @@ async def test_successor_runs_what_a_destroyed_site_held(cluster: SimulatedClust
     images = [key for key, row in rows.items() if "detector" in row and not row["reused_from"]]
     assert {earlier_rows[key]["site"] for key in images} == {NORTHMOOR}
     await check_release(cluster, "b")
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST)
+async def test_dry_run_applies_a_rerun_rule_to_a_minority_of_a_block(cluster):
+    await submit_plan(cluster, "a", build_variant_plan(cluster, [EXPOSURE]))
+    await cluster.wait_for_acceptance()
+    plan = build_variant_plan(cluster)  # Version 2 runs only the added exposure and its patches.
+    plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, version="2"))
+    waiver = replace(
+        PIPELINE,
+        image=replace(PIPELINE.image, reuse_versions=("1",)),
+        patch=replace(PIPELINE.patch, reuse_versions=("1",)),
+    )
+    await submit_plan(cluster, "b", plan, reuse_from="a", pipeline=waiver)
+    await cluster.wait_for_acceptance()
+    await cluster.publish_release()
+    estimate = await submit_plan(
+        cluster, "c", plan, reuse_from="b", pipeline=waiver, rerun=RerunConfig(version="2")
+    )
+    await cluster.wait_for_acceptance()
+    await cluster.publish_release()
+    assert estimate.reused_job_count == (await cluster.operators[LYRA].get_status()).reused_job_count

@@ -74,7 +74,7 @@ def submit_campaign(
     async def estimate_submission(client: OperatorClient) -> ReuseEstimate:
         await client.confirm_ledger()
         ancestry, plan, request, _ = await prepare_submission(client)
-        return await asyncio.to_thread(estimate_reuse, ancestry, plan, request)
+        return await estimate_reuse(client, ancestry, plan, request)
 
     async def submit_plan(client: OperatorClient) -> tuple[int, int]:
         """Return the campaign's job count, and an upper bound on the done jobs that were discarded."""

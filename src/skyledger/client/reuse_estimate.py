@@ -1,30 +1,44 @@
-"""Estimates from the plans and the ledger which jobs a successor will reuse. It reads no manifest."""
+"""Estimates from the plans and the ledger which jobs a successor will reuse.
 
+It reads only the manifests of blocks whose rows differ in an origin that decides their reuse.
+"""
+
+import asyncio
+import contextlib
 import enum
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from cachetools import LRUCache
 from pyroaring import BitMap
 
+from skyledger.client.operator import OperatorClient
 from skyledger.client.reuse_review import lacks_environment
 from skyledger.client.succession import Ancestor, Ancestry
+from skyledger.formats.columns import decode_strings
 from skyledger.formats.digests import hash_input_keys
+from skyledger.formats.manifest import Manifest
+from skyledger.formats.reused_rows import factorize_versions
 from skyledger.ledger.exclusions import get_operator_exclusions
+from skyledger.net.rpc import RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
 from skyledger.plan.plan import Plan
 from skyledger.protocol.control import ExcludeJobs
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.operator import SubmitRequest
 from skyledger.protocol.records import BlockRecord
 from skyledger.specs.reuse import STAGE_NAMES, RerunRule, ReuseSpec, StageName
+from skyledger.system.concurrency import process_items
 
 MAX_EXAMINED_JOBS = 16_000_000  # A larger plan is sampled by shard.
 MAX_CACHED_BLOCKS = 1024
+MAX_CONCURRENT_READS = 16
 
 
 class _Outcome(enum.IntEnum):
@@ -73,9 +87,25 @@ class ReuseEstimate(msgspec.Struct, frozen=True):
     stages: dict[StageName, StageEstimate]
 
 
-def estimate_reuse(ancestry: Ancestry, plan: Plan, request: SubmitRequest) -> ReuseEstimate:
+class _RowOrigins(NamedTuple):
+    origins: list[tuple[str, str, str]]  # The campaign, site and pipeline version that ran a job.
+    codes: IntArray  # By job: an index into `origins`.
+
+
+async def estimate_reuse(
+    client: OperatorClient, ancestry: Ancestry, plan: Plan, request: SubmitRequest
+) -> ReuseEstimate:
+    async def read_origins(item: tuple[FileRef, Sequence[str]]) -> None:
+        with contextlib.suppress(RpcError):  # The block then counts with its least reusable origin.
+            contents = await client.stores.read_file(item[0], list(item[1]))
+            estimator.row_origins[item[0]] = await asyncio.to_thread(_decode_origins, contents)
+
     shard_stride = math.ceil(plan.graph.image_job_count / MAX_EXAMINED_JOBS)
-    stages = _Estimator(ancestry, plan, request).estimate_stages(shard_stride)
+    estimator = await asyncio.to_thread(_Estimator, ancestry, plan, request, list(client.cluster.sites))
+    stages = await asyncio.to_thread(estimator.estimate_stages, shard_stride)
+    if estimator.mixed_manifests:
+        await process_items(read_origins, list(estimator.mixed_manifests.items()), MAX_CONCURRENT_READS)
+        stages = await asyncio.to_thread(estimator.estimate_stages, shard_stride)
     return ReuseEstimate(
         campaign=request.spec.name,
         sources=request.spec.list_sources(),
@@ -88,9 +118,14 @@ def estimate_reuse(ancestry: Ancestry, plan: Plan, request: SubmitRequest) -> Re
 
 
 class _Estimator:
-    def __init__(self, ancestry: Ancestry, plan: Plan, request: SubmitRequest) -> None:
+    def __init__(self, ancestry: Ancestry, plan: Plan, request: SubmitRequest, sites: Sequence[str]) -> None:
+        self.mixed_manifests: dict[
+            FileRef, Sequence[str]
+        ] = {}  # With their holders. These need `row_origins`.
+        self.row_origins: dict[FileRef, _RowOrigins] = {}
         self._plan = plan
         self._owners = request.owners
+        self._sites = sites
         self._undeclared_columns = ancestry.undeclared_columns
         self._reuse = request.spec.reuse or ReuseSpec((), ())
         self._expander = PlanExpander(plan)
@@ -115,6 +150,7 @@ class _Estimator:
                 self._exclusions[job_set.block] |= BitMap.deserialize(job_set.jobs)
 
     def estimate_stages(self, shard_stride: int) -> dict[StageName, StageEstimate]:
+        self._outcomes.clear()
         graph, counts = self._plan.graph, np.zeros((len(STAGE_NAMES), len(_Outcome)))
         for shard in range(0, graph.shard_count, shard_stride):
             for block in (shard, *graph.inputs[shard]):
@@ -164,27 +200,44 @@ class _Estimator:
     def _classify_results(
         self, ancestor: Ancestor, record: BlockRecord, block: int, pairs: JobPairs, rules: Sequence[RerunRule]
     ) -> IntArray:
-        """Assume that the block's owner ran all its jobs, with the block's most common version."""
-        outcomes = np.full(len(pairs.jobs), _Outcome.REUSED if record.seal else _Outcome.UNACCEPTED, np.int8)
         if record.seal is None:
-            return outcomes
-        campaign, version = ancestor.name, ancestor.records.spec.pipeline.version
-        if common := max(record.seal.version_counts, key=lambda item: item.job_count, default=None):
-            campaign, version = common.reused_from or campaign, common.version
-        stage = self._plan.graph.get_stage_name(block)
+            return np.full(len(pairs.jobs), _Outcome.UNACCEPTED, np.int8)
+        stage, rows = self._plan.graph.get_stage_name(block), self.row_origins.get(record.seal.manifest)
+        origins = (
+            rows.origins
+            if rows
+            else [
+                (campaign, site, version)
+                for campaign, version in ancestor.list_origins(record.seal)
+                # Any site may have run a reused row.
+                for site in ([record.owner] if campaign == ancestor.name else self._sites)
+            ]
+        )
+        by_origin = np.array([self._classify_origin(origin, block, pairs, rules) for origin in origins])
+        if rows:
+            outcomes = by_origin[rows.codes[pairs.other_jobs], np.arange(len(pairs.jobs))]
+        elif (by_origin != (outcomes := by_origin.max(axis=0))).any():
+            self.mixed_manifests[record.seal.manifest] = record.holders
         if self._owners[block] not in (record.holders if stage == "patch" else [record.owner]):
-            outcomes[:] = _Outcome.FILES_ELSEWHERE
+            outcomes[outcomes == _Outcome.REUSED] = _Outcome.FILES_ELSEWHERE
+        outcomes[np.isin(pairs.other_jobs, _list_excluded_jobs(record))] = _Outcome.UNACCEPTED
+        return np.asarray(outcomes)
+
+    def _classify_origin(
+        self, origin: tuple[str, str, str], block: int, pairs: JobPairs, rules: Sequence[RerunRule]
+    ) -> IntArray:
+        """Return the outcomes if all earlier results had this campaign, site and version."""
+        campaign, _, version = origin
+        if self._differences[campaign, version, self._plan.graph.get_stage_name(block)]:
+            return np.full(len(pairs.jobs), _Outcome.STAGE_CHANGED, np.int8)
+        outcomes = np.full(len(pairs.jobs), _Outcome.REUSED, np.int8)
         for rule in rules:
-            if rule.matches_origin(campaign, record.owner, version):
+            if rule.matches_origin(*origin):
                 if rule.exposures:
-                    outcomes[select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]] = (
-                        _Outcome.RERUN
-                    )
+                    is_selected = select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]
+                    outcomes[is_selected] = _Outcome.RERUN
                 else:
                     outcomes[:] = _Outcome.RERUN
-        if self._differences[campaign, version, stage]:
-            outcomes[:] = _Outcome.STAGE_CHANGED
-        outcomes[np.isin(pairs.other_jobs, _list_excluded_jobs(record))] = _Outcome.UNACCEPTED
         return outcomes
 
     def _classify_inputs(
@@ -216,3 +269,14 @@ class _Estimator:
 
 def _list_excluded_jobs(record: BlockRecord) -> IntArray:
     return np.array((get_operator_exclusions(record.seal) or BitMap()).to_array())
+
+
+def _decode_origins(contents: bytes) -> _RowOrigins:
+    table = (manifest := Manifest(contents)).read_all_columns()
+    (pairs, pair_codes), (sites, site_codes) = factorize_versions(table), decode_strings(table["site"])
+    values, codes = np.unique(pair_codes * len(sites) + site_codes, return_inverse=True)
+    origins = []
+    for value in values.tolist():
+        campaign, version = pairs[value // len(sites)]
+        origins.append((campaign or manifest.header.campaign, sites[value % len(sites)], version))
+    return _RowOrigins(origins, codes.astype(np.int32))

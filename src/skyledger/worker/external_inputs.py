@@ -2,13 +2,14 @@
 
 import asyncio
 import hashlib
+import io
 import os
 import stat
 import threading
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from cachetools import LRUCache
@@ -38,6 +39,16 @@ class _CacheEntry:
     digest: bytes | None = None
 
 
+class _ObservedFile(io.FileIO):
+    def __init__(self, path: str, on_read: Callable[[], None]) -> None:
+        super().__init__(path)
+        self._on_read = on_read
+
+    def readinto(self, buffer: Any) -> int:
+        self._on_read()
+        return super().readinto(buffer)
+
+
 class FileHasher:
     """Reads a file that many jobs share once, for as long as it is unchanged. It is thread-safe."""
 
@@ -46,6 +57,7 @@ class FileHasher:
         self.executor = ThreadPoolExecutor(count_cores(), "external-inputs")
         self._entries: LRUCache[tuple[str, FileVersion], _CacheEntry] = LRUCache(MAX_CACHED_DIGESTS)
         self._lock = threading.Lock()
+        self.operation_count = 0  # It stops changing if a mount hangs.
 
     def hash_job_files(
         self, batch: ImageBatch | PatchBatch, index: int
@@ -67,11 +79,15 @@ class FileHasher:
 
     def has_contents(self, path: str, recorded: ExternalFile) -> bool:
         """Blocks. The file is read only if it has the recorded size and another signature."""
+        self._count_operation()
         signature = _read_signature(path)
         return signature[0] == recorded.size and (
             _hash_signature(signature) == recorded.signature
             or self._hash_file(path).record.sha256 == recorded.sha256
         )
+
+    def _count_operation(self) -> None:
+        self.operation_count += 1
 
     def _hash_file(self, path: str, key: bytes | None = None) -> HashedFile:
         signature, target = _read_signature(path), _find_target(path)
@@ -79,7 +95,7 @@ class FileHasher:
             entry = self._entries.setdefault((path, signature), _CacheEntry())
         with entry.lock:
             if entry.digest is None:
-                with open(path, "rb") as file:
+                with _ObservedFile(path, self._count_operation) as file:
                     entry.digest = hashlib.file_digest(file, "sha256").digest()
             record = ExternalFile(path, entry.digest, signature[0], _hash_signature(signature), key, target)
             return HashedFile(record, signature)

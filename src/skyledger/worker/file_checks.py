@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -22,6 +23,7 @@ from skyledger.worker.preparation import LeasePreparer
 
 LIST_TIMEOUT_S = 600.0  # The store may first have to load the plans.
 JOBS_PER_THREAD_CALL = 64
+MAX_IDLE_S = 10  # A check that reads nothing for this long fails, so that another machine repeats it.
 
 
 class _Comparison(enum.IntEnum):
@@ -54,11 +56,11 @@ class FileChecker:
             records = await self._context.front_end.call_once(
                 LIST_RECORDED_FILES, request, timeout_s=LIST_TIMEOUT_S, lane=FIRST_BULK_LANE
             )
-        except RpcError as error:
+            results = np.array(await self._compare_jobs(request.block, records, pipeline) if records else [])
+        except (RpcError, TimeoutError) as error:
             self.state = FileCheckState(check.check_id, is_finished=True, error=str(error))
         else:
             jobs = np.array(list(records), np.int64)
-            results = np.array(await self._compare_jobs(request.block, records, pipeline) if records else [])
             self.state = FileCheckState(
                 check.check_id,
                 is_finished=True,
@@ -79,8 +81,23 @@ class FileChecker:
 
         jobs, files = np.array(list(records)), list(records.values())
         batch = await asyncio.to_thread(self._preparer.describe_jobs, block, jobs, pipeline)
-        parts = await gather_results(map(compare_range, range(0, len(files), JOBS_PER_THREAD_CALL)))
-        return [result for part in parts for result in part]
+        comparison = asyncio.create_task(
+            gather_results(map(compare_range, range(0, len(files), JOBS_PER_THREAD_CALL)))
+        )
+        try:
+            await self._wait_while_reading(comparison)
+        finally:
+            comparison.cancel()
+        return [result for part in comparison.result() for result in part]
+
+    async def _wait_while_reading(self, task: asyncio.Task[Any]) -> None:
+        idle_s = 0
+        while not task.done():
+            if idle_s >= MAX_IDLE_S:
+                raise TimeoutError(f"no read has returned for {MAX_IDLE_S} s, so a mount may hang")
+            operation_count = self._hasher.operation_count
+            await asyncio.wait([task], timeout=1)
+            idle_s = idle_s + 1 if self._hasher.operation_count == operation_count else 0
 
     def _compare_files(
         self, batch: ImageBatch | PatchBatch, index: int, files: dict[str, ExternalFile]

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections.abc import Collection
 
 import msgspec
@@ -19,6 +20,7 @@ from skyledger.system.clock import get_time, wait_for_event
 MAX_CHECK_FILES = 1 << 15
 CHECK_TIMEOUT_S = 3600.0  # Enough to hash that many raw files of 20 MB.
 MAX_CHECK_MACHINES = 3  # For a file that is unreadable, since a machine may lack its mount.
+AVOIDANCE_S = 60.0  # After a failed check, a machine gets another only if no other machine can.
 
 
 class FileCheckDispatcher:
@@ -26,6 +28,7 @@ class FileCheckDispatcher:
         self._dispatcher = dispatcher
         self._check_ids = itertools.count(term << 32)
         self._has_free_worker = asyncio.Event()
+        self._failure_times: dict[str, float] = {}  # By machine.
 
     async def confirm_files(self, request: MatchRequest, input_count: int) -> MatchRequest:
         """Return `request` with each source's `confirmed_jobs`. A job has `input_count` external inputs."""
@@ -44,7 +47,11 @@ class FileCheckDispatcher:
             if (found := await self._wait_for_worker(request.plan.campaign, machines)) is None:
                 break
             worker, machine = found
-            state = await self._run_check(worker, replace(request, jobs=serialize_jobs(jobs)))
+            try:
+                state = await self._run_check(worker, replace(request, jobs=serialize_jobs(jobs)))
+            except RpcError:
+                self._failure_times[machine] = get_time()
+                raise
             confirmed |= BitMap.deserialize(state.confirmed_jobs)
             jobs = BitMap.deserialize(state.unreadable_jobs)
             machines.add(machine)
@@ -56,8 +63,11 @@ class FileCheckDispatcher:
         """Return a worker without a check and its machine, or None if every machine has been tried."""
         while True:
             table, has_candidates = self._dispatcher.leases.evidence, False
+            allows_failed = not tried_machines and all(
+                self._has_failed(machine) for _, machine in table.iterate_workers(campaign)
+            )
             for worker, machine in table.iterate_workers(campaign):
-                if machine not in tried_machines:
+                if machine not in tried_machines and (allows_failed or not self._has_failed(machine)):
                     has_candidates = True
                     if worker not in table.checks:
                         return worker, machine
@@ -66,6 +76,9 @@ class FileCheckDispatcher:
                     return None
                 raise RpcError(ErrorCode.UNAVAILABLE, "no worker can check the external inputs")
             await wait_for_event(self._has_free_worker, RETRY_INTERVAL_S)
+
+    def _has_failed(self, machine: str) -> bool:
+        return get_time() < self._failure_times.get(machine, -math.inf) + AVOIDANCE_S
 
     async def _run_check(self, worker: str, request: MatchRequest) -> FileCheckState:
         table, deadline = self._dispatcher.leases.evidence, get_time() + CHECK_TIMEOUT_S

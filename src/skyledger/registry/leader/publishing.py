@@ -13,6 +13,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import AddHolder, CreateCampaign, Publish, Receipt
 from skyledger.protocol.operator import PublishReply, PublishRequest, SubmitRequest
+from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.release import BuildRequest
 from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
@@ -92,7 +93,10 @@ class Publisher:
         if reasons := list_unaccepted_work(campaign.ledger):
             status = await self._queries.build_status(campaign)
             reasons.append(f"next step: {describe_next_step(status)}")
-            return PublishReply([*status.problems, *reasons], is_permanent=status.state == "blocked")
+            # Jobs that workers give back keep running again, and succeed once the local fault ends.
+            kinds = {item.kind for item in status.problem_details if item.is_blocking}
+            is_permanent = status.state == "blocked" and kinds != {ProblemKind.UNRUNNABLE_JOBS}
+            return PublishReply([*status.problems, *reasons], is_permanent)
         if reasons := [str(item) for item in find_release_problems(campaign.ledger) if item.is_blocking]:
             return PublishReply(reasons, is_permanent=True)
         if request.is_check_only:

@@ -262,5 +262,5 @@ class Reuser:
                 yield Problem(
                     ProblemKind.TOO_FEW_STORES,
                     f"{self._context.site} cannot find reusable results for block {block}: {failure.cause}",
-                    "start, replace or free space on its stores",
+                    "repair the worker that this names, or else start, replace or free space on its stores",
                 )
