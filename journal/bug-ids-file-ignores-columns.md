@@ -23,3 +23,6 @@ A commented header was ignored, so `# detector,visit` swapped the columns. It no
 **Second find.** An independent tester (a model) of c80846a excluded exposures with numbers below `# patch_id`, since only `patch` and `patches` were matched.
 Any comment that mentions patches is now refused if every row has a patch of the plan, so a note above a list of exposures stays valid.
 Values such as `det5` count as detectors, and `patch` beside `tract` is refused because it is no HEALPix index.
+
+**Third find.** An independent tester (a model) of operations, at 8314353, excluded the wrong exposure of a campaign that 8131c54 had submitted with its own id column:
+"no stored names" was read as "no custom names". Such a campaign now takes only the commands' own names.

@@ -19,6 +19,9 @@ def scale_image(path, gain):
 def calibrate(job):
     return {"image": scale_image(job.external_inputs["raw"], job.row["gain"])}
 
+def describe(job):
+    return {"image": repr(job.parameters["cutoff"]).encode()}
+
 if __name__ == "__main__":
     Path("image").write_bytes(scale_image(*sys.argv[1:]))
 """
@@ -78,3 +81,9 @@ def test_a_wrong_checksum_fails_the_job_before_it_runs(tmp_path):
 def test_a_full_disk_is_reported_without_a_traceback(tmp_path):
     result = run_job(tmp_path, 'command = ["cp", "{external_inputs.raw}", "/dev/full"]', 1)
     assert result.returncode == 1 and "No space left" in result.stderr and "Traceback" not in result.stderr
+
+
+def test_parameters_have_the_types_that_a_worker_passes(tmp_path):
+    stage = 'function = "survey:describe"\nparameters.cutoff = 2024-01-31'
+    assert run_job(tmp_path, stage, 1, "--output", "outputs").returncode == 0
+    assert (tmp_path / "outputs/image").read_text() == "'2024-01-31'"

@@ -113,3 +113,10 @@ def test_comment_about_patches_is_refused_only_if_the_rows_may_be_patches(tmp_pa
         parse_text(tmp_path, f"{comment}\n{plan.patches[0]}", {}, plan)
     exposure_id = str(plan.patches[-1] + 1)
     assert parse_text(tmp_path, f"{comment}\n{exposure_id}", {}, plan) == ([(exposure_id, None)], [])
+
+
+def test_campaign_of_an_earlier_build_takes_only_the_commands_own_column_names(tmp_path):
+    with pytest.raises(InputError, match="rename 'visit'"):
+        parse_text(tmp_path, "frame_number,visit\n12,13", None)
+    assert parse_text(tmp_path, "exposure_id,detector\n12,1", None) == ([("12", "1")], [])
+    assert parse_text(tmp_path, "12 1", None) == ([("12", "1")], [])

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 from msgspec.structs import replace
 
@@ -151,6 +152,7 @@ async def _import_stage(
     spec: PipelineSpec, name: str, directory: Path | None, uses_debugger: bool
 ) -> Pipeline:
     """Unlike a worker, ignore the code digest, so that edited code can be tried."""
+    spec = msgspec.msgpack.decode(msgspec.msgpack.encode(spec), type=PipelineSpec)  # As a worker gets it.
     if directory:
         directory = directory.resolve()
         sys.path.append(str(directory))

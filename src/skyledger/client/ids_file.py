@@ -53,9 +53,11 @@ def read_ids_file(path: Path) -> IdsFile:
 
 
 def parse_ids_file(
-    file: IdsFile, plan: Plan, key_columns: Mapping[str, str]
+    file: IdsFile, plan: Plan, key_columns: Mapping[str, str] | None
 ) -> tuple[list[tuple[str, str | None]], list[int]]:
     """Return the exposure ids, each with one detector or None, and the patches."""
+    if key_columns is None:  # The campaign's table may have had any names.
+        key_columns = _CANONICAL_NAMES
     header = _find_header(file, key_columns)
     rows = [row for row in file.rows if not row.is_comment]
     keys = ["id", "detector"]

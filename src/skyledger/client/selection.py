@@ -37,7 +37,7 @@ class JobFilter:
     def has_image_criteria(self) -> bool:
         return bool(self.exposures or self.detectors or self.bands)
 
-    def resolve_ids_file(self, plan: Plan, key_columns: Mapping[str, str]) -> Self:
+    def resolve_ids_file(self, plan: Plan, key_columns: Mapping[str, str] | None) -> Self:
         """Return the filter with the rows of `ids_file` in `exposures` and `patches`."""
         if self.ids_file is None:
             return self

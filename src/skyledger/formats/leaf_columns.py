@@ -14,12 +14,17 @@ MAX_ARRAY_BYTES = (1 << 31) - 2
 
 _LARGE_TYPES = {pa.binary(): pa.large_binary(), pa.string(): pa.large_string()}
 _VARIABLE_SIZE_TYPE_IDS = {column_type.id for pair in _LARGE_TYPES.items() for column_type in pair}
+_VIEW_TYPES = {pa.binary_view(): pa.large_binary(), pa.string_view(): pa.large_string()}
 _PARQUET_EXTENSIONS = ("arrow.uuid", "arrow.json")
 
 
 def convert_durations(table: pa.Table) -> pa.Table:
     """Turn durations into integers with a unit. Raises `ValueError` for other Arrow-only types."""
     for index, column_type in enumerate(table.schema.types):
+        if (plain_type := _VIEW_TYPES.get(column_type)) is not None:  # Arrow cannot select rows of these.
+            table = table.set_column(
+                index, table.field(index).with_type(plain_type), table.column(index).cast(plain_type)
+            )
         if type(column_type) is pa.DataType:  # A plain `DataType` has no unit and no child types.
             continue
         field = table.field(index)

@@ -180,7 +180,7 @@ class CampaignOutline(Message, frozen=True):
     root_digest: bytes | None
     published_campaigns: list[str] = []  # All published campaigns of the cluster, oldest first.
     origins: list[Origin] = []
-    key_columns: dict[str, str] = {}  # See `CampaignSpec`.
+    key_columns: dict[str, str] | None = None  # See `CampaignSpec`.
 
 
 class CampaignListing(msgspec.Struct, kw_only=True):

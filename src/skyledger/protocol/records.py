@@ -31,7 +31,8 @@ class CampaignSpec(Message, frozen=True):
     shares: dict[str, float]
     submitted_by: str = ""
     reuse: Annotated[ReuseSpec | None, AddedIn(2)] = None
-    key_columns: Annotated[dict[str, str], AddedIn(4)] = {}  # `exposures.columns.id` and `.detector`, if set.
+    # `exposures.columns.id` and `.detector`, if set. None if an earlier build submitted the campaign.
+    key_columns: Annotated[dict[str, str] | None, AddedIn(4)] = None
     succession_keys: Annotated[SuccessionKeys | None, AddedIn(4)] = None
 
     def list_sources(self) -> list[str]:
