@@ -18,6 +18,20 @@ A signal that reaches only a subprocess is visible to its parent alone, which mu
 
 **Cost.** A command that survives the signal and finishes correctly runs again too.
 
-**Open regression.** An independent tester (a model) showed that a script's `trap "kill 0" EXIT` signals the function that runs it, so its jobs are given back
-(`tests/known_bugs/workers/script_cleanup_signal_discards_jobs.py`). Python's handlers do not learn the sender. Counting only the supervisor's signals would again accept
-partial outputs, which is worse than this visible stall, so the fix stays.
+**Regression, fixed.** An independent tester (a model) showed that a script's `trap "kill 0" EXIT` signals the function that runs it, so its jobs never finished.
+Python's handlers do not learn the sender. If the signal reached the function but not its supervisor, the worker now waits 1 s for a drain, and runs the job again.
+A signal that recurs is the job's own, and that stage's results then count unless the supervisor or the worker is signalled too.
+Tests: `test_function_whose_script_signals_its_process_group_succeeds` and `test_signal_to_a_function_and_its_subprocess_discards_that_run`.
+Such a stage costs one rerun for each slot, and 1 s and a new child for each job.
+
+**Open: a signal that reaches only a subprocess** (`tests/known_bugs/test_pipelines.py`). Linux reports a process's end only to its parent, which here ignores it, and to a tracer.
+A prototype ran four jobs under a tracer that recorded each SIGTERM:
+
+| Job | Output | What the tracer saw |
+| --- | --- | --- |
+| The test's `kill $$` between two writes | Partial | The shell is killed by its own signal |
+| `trap "kill 0" EXIT` | Complete | The same |
+| A watchdog that `kill $!` ends, and `timeout` | Complete | A process is killed by its parent's signal |
+
+So no observer can tell the test's case from correct jobs, and discarding on any such death would stall those. A tracer could recognize a sender outside the job,
+but Linux ignores setuid under it, which breaks container runtimes, and a job could not use a debugger. The job must check its subprocesses' exit codes.

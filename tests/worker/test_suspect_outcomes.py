@@ -80,13 +80,35 @@ def test_output_that_max_file_bytes_truncated_fails_the_attempt(install_function
 @pytest.mark.parametrize(
     ("body", "keys"),
     [
-        ("os.system(f'kill {os.getpid()} $$')", {}),
         ("os.system(f'kill {os.getppid()}; sleep 0.5; kill $$')", {}),
         ("pass", build_command_keys("trap : TERM; kill $PPID $$; sh -c 'kill $$' || true")),
     ],
 )
 def test_success_does_not_count_if_a_signal_ended_a_subprocess(install_function, caplog, body, keys):
     assert_job_is_returned(install_function(body, **keys), caplog, "termination signal")
+
+
+@pytest.mark.slow
+def test_signal_to_a_function_and_its_subprocess_discards_that_run(install_function, tmp_path_factory):
+    marker = tmp_path_factory.mktemp("markers") / "signalled"
+    body = f"""
+        signal_once = f"[ -e {marker} ] || {{{{ touch {marker}; kill {{os.getpid()}} $$; }}}}"
+        os.system(f"exec > image; printf 'first half,'; {{signal_once}}; printf 'second half'")
+        return {{"image": pathlib.Path("image"), "mask": b""}}"""
+    assert_jobs_succeed(site := install_function(body), 1)
+    assert marker.exists() and any(b"first half,second half" in contents for contents in site.files.values())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("definition", ["def", "async def"])
+def test_function_whose_script_signals_its_process_group_succeeds(
+    install_function, tmp_path_factory, definition
+):
+    log_path = tmp_path_factory.mktemp("logs") / "runs"
+    script = f"trap exit TERM; trap 'kill 0' EXIT; sleep 60 & echo run >> {log_path}"
+    site = install_function(f"subprocess.run(['bash', '-c', {script!r}], check=True)", definition)
+    run_jobs(site, 3, slot_count=1)
+    assert site.list_done_jobs() == [0, 1, 2] and len(log_path.read_text().split()) == 4
 
 
 def test_signalled_function_without_subprocesses_finishes(install_function):

@@ -36,7 +36,6 @@ from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
-from skyledger.worker.processes.supervisor import SignalFlag
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
 from skyledger.worker.results import Results
 
@@ -65,12 +64,12 @@ class ReplyBatch(NamedTuple):
 
 
 def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
+    channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
-    signal.signal(signal.SIGTERM, SignalFlag.record_signal)
+    signal.signal(signal.SIGTERM, workspace.record_signal)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
-    channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     setup: Setup = channel.read_message()
     if setup.coverage:
         _forbid_uncovered_code(setup.stage_name, setup.coverage, channel)
@@ -157,6 +156,8 @@ class _Server(JobHooks):
 
     async def _run_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
         def add_reply(reply: Reply) -> None:
+            if self._workspace.is_signal_suspected:
+                reply = reply._replace(is_signal_suspected=True)
             if meter:
                 self._send_replies([reply], meter.resident_bytes)
             else:

@@ -66,7 +66,7 @@ class Exit(NamedTuple):
 
 
 class SignalFlag:
-    """Whether a batch system has signalled this supervisor's processes. They all share the value."""
+    """Whether a batch system has signalled this supervisor. Its function's process shares the value."""
 
     _memory: mmap.mmap
 

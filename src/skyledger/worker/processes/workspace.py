@@ -17,6 +17,7 @@ from skyledger.worker.processes.supervisor import SignalFlag, adopt_orphans, has
 # An executor's thread sets its result shortly before it becomes idle.
 THREAD_CHECK_COUNT = 20
 THREAD_CHECK_INTERVAL_S = 0.0002
+TERMINATION_MESSAGE = "a termination signal reached the processes of a job"
 _EXECUTOR_LOOP = concurrent.futures.thread._worker.__code__
 
 
@@ -57,6 +58,9 @@ class Workspace:
         self._worker_tmpdir = os.path.dirname(os.path.dirname(self._directory))
         self._reset_at_ns = 0  # The directory's change time after `_reset_times`.
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)  # Before the current job.
+        self._has_signal = False
+        # Whether SIGTERM reached this process, and so perhaps a subprocess of a job. See `ChildCall`.
+        self.is_signal_suspected = False
         self.is_reusable = True
 
     def start_calls(self) -> None:
@@ -84,13 +88,17 @@ class Workspace:
     def is_untouched(self) -> bool:
         return self.is_reusable and self._is_directory_unused() and not has_children()
 
+    def record_signal(self, *_: object) -> None:
+        self._has_signal = True
+
     def check_faults(self) -> None:
         """Raise `InfrastructureError` if the job may have ignored a failed write, or a terminated process."""
-        if SignalFlag.is_set() and (
+        if (SignalFlag.is_set() or self._has_signal) and (
             has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
         ):
-            self.is_reusable = False
-            raise InfrastructureError("a termination signal reached the processes of a job")
+            self.is_reusable, self.is_signal_suspected = False, True
+            if SignalFlag.is_set():
+                raise InfrastructureError(TERMINATION_MESSAGE)
         if not self._is_directory_unused():
             check_free_space(self._worker_tmpdir)
 
