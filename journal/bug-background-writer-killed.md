@@ -11,5 +11,5 @@ changes while they are killed, the attempt fails and names the file. A process t
 
 **Cost.** 0.2 s for a command that leaves a process behind.
 
-**Open regression.** An independent tester (a model) of the fix showed that an idle `sleep` that inherited an output fails the attempt too
-(`tests/known_bugs/workers/idle_process_with_inherited_output_fails_job.py`). A truncated output was worse, so the fix stays.
+**Regression, fixed.** An independent tester (a model) showed that the `sleep` of a killed watchdog subshell, which has inherited an output, failed the attempt.
+`sleep` never writes, so it is now ignored (`test_sleep_that_inherited_an_output_is_no_writer`). Any other idle process may still write, and fails the attempt.

@@ -124,7 +124,12 @@ def test_background_writer_of_a_command_finishes_its_output(install_function):
 @pytest.mark.slow
 def test_background_writer_that_does_not_finish_fails_the_attempt(install_function):
     started_at = time.monotonic()
-    run_jobs(site := install_function("pass", **build_command_keys("exec 3> image; (sleep 100 &)")), 1)
+    keys = build_command_keys("exec 3> image; ( (sleep 100; echo pixels >&3) &)")
+    run_jobs(site := install_function("pass", **keys), 1)
     assert (
         "was still writing 'image'" in site.get_failure_messages()[0] and time.monotonic() < started_at + 90
     )
+
+
+def test_sleep_that_inherited_an_output_is_no_writer(install_function):
+    assert_jobs_succeed(install_function("pass", **build_command_keys("exec 3> image; (sleep 100 &)")), 1)

@@ -13,6 +13,9 @@ def find_open_output(output_names: Sequence[str]) -> str:
     names = {os.path.realpath(name): name for name in output_names}
     for pid in list_descendants(os.getpid()):
         with contextlib.suppress(OSError):  # The process has exited.
+            with open(f"/proc/{pid}/comm", "rb") as file:
+                if file.read() == b"sleep\n":  # It outlives a killed watchdog subshell, and never writes.
+                    continue
             for descriptor in os.listdir(directory := f"/proc/{pid}/fd"):
                 with contextlib.suppress(OSError):
                     name = names.get(os.readlink(link := f"{directory}/{descriptor}"))
