@@ -2,8 +2,10 @@
 
 **Found by** an independent tester (a model) of workers. 8131c54 fails too.
 
-**Cause**, from reading. `inspect_function` starts its child without the stage's resources.
+**Cause.** `inspect_function` started its child without the stage's resources.
 
-**Open.** No fix was attempted, because worse bugs came first.
+**Fix.** The child gets the variables of `cores` and `memory_gb`. Its memory stays unlimited, since a job whose import exceeds the limit may get more.
 
-**Test.** `tests/known_bugs/workers/import_lacks_memory_variable.py`.
+**Test.** `test_import_has_the_resource_variables_of_its_jobs`.
+
+**Cost.** A second fork server during the load, if the stages' `cores` differ.

@@ -9,6 +9,8 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from skyledger.pipeline.loader import verify_pipeline
+from skyledger.worker.processes.inspection import load_stages
 from skyledger.worker.processes.workspace import read_process_settings
 from tests.worker.site import IMAGE_BLOCK, wait_until
 
@@ -85,3 +87,15 @@ def test_resource_limit_counts_as_a_process_setting():
         assert read_process_settings() != settings
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+@pytest.mark.slow
+def test_import_has_the_resource_variables_of_its_jobs(install_pipeline, tmp_path):
+    source = """
+import os
+assert (os.environ["SKYLEDGER_CORES"], os.environ["SKYLEDGER_MEMORY_MIB"]) == ("2", "512")
+image = patch = print"""
+    keys = {"cores": 2, "memory_gb": 0.5}
+    site = install_pipeline(source, inspects_in_child=True, image=keys, patch=keys)
+    pipeline = verify_pipeline(site.pipeline, site.pipeline.list_permissions(), tmp_path)
+    assert uvloop.run(load_stages(pipeline, ["image"], tmp_path)).stages["image"].config.cores == 2

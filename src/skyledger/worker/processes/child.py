@@ -65,11 +65,13 @@ class ChildProcess:
         max_file_bytes: int,
         *,
         is_shared: bool = False,
+        limits_memory: bool = True,
         output_names: Sequence[str] = (),
     ) -> None:
         memory_mib = self.resources.memory_mib
         environment = {"SKYLEDGER_MEMORY_MIB": str(memory_mib)} if memory_mib else {}
-        launch = Launch(arguments, environment, max_file_bytes, memory_mib << 20, not is_shared, output_names)
+        max_memory_bytes = memory_mib << 20 if limits_memory else 0
+        launch = Launch(arguments, environment, max_file_bytes, max_memory_bytes, not is_shared, output_names)
         self._writer.write(json.dumps(launch).encode() + b"\n")
 
     async def wait_for_exit(self) -> Exit:

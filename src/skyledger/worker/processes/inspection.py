@@ -15,7 +15,7 @@ from skyledger.pipeline.loader import (
     load_command,
     load_function,
 )
-from skyledger.protocol.resources import NO_RESOURCES
+from skyledger.protocol.resources import Resources, convert_to_mib
 from skyledger.specs.pipeline import SYNTHETIC_MODULE
 from skyledger.system.errors import InfrastructureError, InputError
 from skyledger.worker.processes.channel import AsyncChannel
@@ -44,13 +44,15 @@ async def inspect_function(pipeline: Pipeline, name: str, fork_server: ForkServe
     """Import the stage's function in a child like a job's. Raises `InputError`."""
     config = pipeline.spec.stages[name]
     subject = f"{format_setting(name, config)}: the import"
+    resources = Resources(config.cores or 0, convert_to_mib(config.memory_gb))
     channel, child_channel = socket.socketpair()
     with channel, child_channel:
         program = FunctionProgram(pipeline, name, False, child_channel)
         try:
-            async with fork_server.open_child(subject, NO_RESOURCES, program) as child:
+            async with fork_server.open_child(subject, resources, program) as child:
                 child_channel.close()
-                child.start_program([], config.max_file_bytes)
+                # A job whose import exceeds the limit runs again with more memory.
+                child.start_program([], config.max_file_bytes, limits_memory=False)
                 setup = Setup(name, config, is_inspection=True, coverage=pipeline.coverages.get(name))
                 return await _request_stage(child, AsyncChannel(channel), setup)
         except (InfrastructureError, OSError) as error:
