@@ -130,11 +130,12 @@ def test_placeholders_stay_text_and_the_log_is_an_output(install_script):
         *("{job_file}", "{output.image}", "{parameters.text}", "{parameters.offset}", "{{{detector}}}"),
         outputs=("image", "log"),
     )
-    site.pipeline = replace(site.pipeline, parameters={"text": text, "offset": -1.5})
+    site.pipeline = replace(site.pipeline, parameters={"text": text, "offset": -1.5, "limit": float("inf")})
     run_images(site, [4])
     description, log = (site.files[pack] for pack in site.completions[0].packs)
     assert log.decode() == f"{text}|-1.5|{{4}}|"
     assert json.loads(description)["exposure_id"] == site.plan.exposures.ids[0]
+    assert json.loads(description)["parameters"]["limit"] == "Infinity"
 
 
 @pytest.mark.parametrize(
