@@ -30,7 +30,9 @@ class Machines:
             node, process = cluster.nodes[name], SimulatedProcess(name)
             network = self.fabric.connect(name, Identity(node.site, node.role), process)
             own_seed = seed if node.role == Role.REGISTRY else {}
-            self.formations[name] = Formation(name, cluster, network, self.disks[name], own_seed, self.random)
+            self.formations[name] = Formation(
+                name, cluster, network, self.disks[name], own_seed, self.random, "derived"
+            )
             self.processes[name] = process
             process.create_task(self._run_node(name))
         await asyncio.sleep(duration_s)

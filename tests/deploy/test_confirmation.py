@@ -1,17 +1,23 @@
 """R13: a directory that `cluster upgrade` stamped joins only the cluster that wrote its ledger."""
 
+import asyncio
+
 import pytest
 
+from skyledger.config.cluster import Role
 from skyledger.deploy.upgrade import stamp_directories, write_derived_stamp
 from skyledger.net.certificates import create_certificates
+from skyledger.net.validation import Hello, PeerValidator
 from skyledger.node.confirmation import check_local_directories
-from skyledger.node.stamp import UNCONFIRMED_FILE, build_stamp
+from skyledger.node.stamp import UNCONFIRMED_FILE, build_stamp, read_stamp, write_stamp
 from skyledger.raft.directory import LogRecord
 from skyledger.raft.state import HardState
 from skyledger.raft.storage import initialize_group
 from skyledger.system.errors import SkyledgerError
 from tests.deploy.machines import CLUSTER, NAMES, Machines
 from tests.simulation.loop import run_simulation
+
+STORES = [name for name in CLUSTER.nodes if name not in NAMES]
 
 
 def create_upgraded_machines(foreign_names=()):
@@ -20,7 +26,98 @@ def create_upgraded_machines(foreign_names=()):
         entries = [(1, {NAMES[0]: 2 if name in foreign_names else 1}), (1, {name: 100 + index})]
         initialize_group(machines.disks[name], "ledger", LogRecord(0, 0, HardState(1), 0, 0, 0, 0, entries))
         write_derived_stamp(machines.disks[name], build_stamp(CLUSTER, name, "derived"))
+    for name in STORES:
+        write_derived_stamp(machines.disks[name], build_stamp(CLUSTER, name, "derived"))
     return machines
+
+
+def remove_tokens(machines):
+    """Give the directories the stamps of an earlier build's upgrade."""
+    for name, disk in machines.disks.items():
+        write_stamp(disk, build_stamp(CLUSTER, name, "derived"))
+        disk.remove_file(UNCONFIRMED_FILE)
+
+
+def find_mismatch(first_disk, first_name, second_disk, second_name):
+    validator = PeerValidator("a", Role.REGISTRY)
+    validator.update_hello(
+        cluster_id="derived", cluster_tokens=read_stamp(first_disk, first_name).cluster_tokens
+    )
+    peer = Hello("derived", cluster_tokens=read_stamp(second_disk, second_name).cluster_tokens)
+    return validator.find_mismatch("a", peer)
+
+
+@pytest.mark.parametrize("trigger", ["first_start", "later_start", "earlier_build"])
+@pytest.mark.parametrize("foreign_names", [NAMES[8:], NAMES[:2]])
+def test_directories_of_an_upgraded_rehearsal_are_refused(foreign_names, trigger):
+    async def run():
+        rehearsal, machines = create_upgraded_machines(NAMES), create_upgraded_machines()
+        rehearsal.random.seed(1)
+        if trigger == "earlier_build":
+            remove_tokens(rehearsal)
+            remove_tokens(machines)
+        for each in [rehearsal] if trigger == "first_start" else [rehearsal, machines]:
+            await each.start_nodes(CLUSTER.nodes)
+            each.cut_power(CLUSTER.nodes)
+        machines.disks.update({name: rehearsal.disks[name] for name in foreign_names})
+        await machines.start_nodes([*foreign_names, *STORES], duration_s=2)
+        own_names = sorted({*CLUSTER.nodes} - {*foreign_names})
+        await machines.start_nodes([name for name in own_names if name not in STORES])
+        foreign_name = foreign_names[0]
+        for name in own_names:
+            assert find_mismatch(machines.disks[name], name, machines.disks[foreign_name], foreign_name)
+        for name in CLUSTER.nodes:  # As after a refused Raft message.
+            machines.formations[name]._network.validator.mismatch_seen.set()
+        await asyncio.sleep(10)
+        assert machines.list_started_nodes() == own_names
+        assert all("foreign data directory" in machines.refusals[name] for name in foreign_names)
+
+    run_simulation(run())
+
+
+@pytest.mark.parametrize("is_foreign", [False, True])
+def test_backup_of_an_earlier_build_is_refused_until_its_ledger_matches(is_foreign):
+    async def run():
+        machines, source = create_upgraded_machines(), create_upgraded_machines(NAMES if is_foreign else ())
+        remove_tokens(machines)
+        remove_tokens(source)
+        await machines.start_nodes(NAMES[:8])
+        machines.cut_power(NAMES)
+        for name in NAMES[:8]:  # Restarts and a compaction replace every nonce.
+            machines.disks[name].remove_directory("ledger")
+            record = LogRecord(0, 0, HardState(1), 0, 0, 0, 0, [(1, {NAMES[0]: 3})])
+            initialize_group(machines.disks[name], "ledger", record)
+        machines.disks[NAMES[8]] = source.disks[NAMES[8]]
+        await machines.start_nodes(NAMES[8:], duration_s=2)
+        assert machines.list_started_nodes() == NAMES[8:]  # As at the first site of a rolling upgrade.
+        own_hello = Hello(
+            "derived", cluster_tokens=read_stamp(machines.disks[NAMES[0]], NAMES[0]).cluster_tokens
+        )
+        validator = machines.formations[NAMES[8]]._network.validator
+        assert validator.find_mismatch("a", own_hello)
+        await machines.start_nodes(NAMES[:8])
+        assert list(machines.refusals) == (NAMES[8:] if is_foreign else [])
+        assert bool(validator.find_mismatch("a", own_hello)) == is_foreign
+
+    run_simulation(run())
+
+
+def test_nodes_that_different_quorums_confirm_accept_each_other():
+    async def run():
+        machines = create_upgraded_machines()
+        await machines.start_nodes([*NAMES[:2], *NAMES[3:5]])
+        machines.cut_power(NAMES)
+        await machines.start_nodes([*NAMES[4:8]])
+        machines.wipe_disks([NAMES[0], STORES[0]])
+        machines.cut_power(NAMES)
+        await machines.start_nodes(CLUSTER.nodes)
+        await asyncio.sleep(10)
+        assert machines.list_started_nodes() == sorted(CLUSTER.nodes)
+        assert read_stamp(machines.disks[STORES[0]], STORES[0]).cluster_tokens
+        for name, disk in machines.disks.items():
+            assert find_mismatch(disk, name, machines.disks[NAMES[1]], NAMES[1]) is None
+
+    run_simulation(run())
 
 
 @pytest.mark.parametrize("foreign_names", [NAMES[8:], NAMES[:2], NAMES[:3], [*NAMES[:4], NAMES[6]]])

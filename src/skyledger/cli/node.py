@@ -78,6 +78,7 @@ def serve_registry(
     """Run a member of a site's registry and of the ledger."""
     tune_process()
     gc.set_threshold(*REGISTRY_GC_THRESHOLDS)
+    from skyledger.deploy.upgrade import derive_cluster_id
     from skyledger.node.registry import run_registry
 
     cluster = load_cluster(cluster_path)
@@ -91,7 +92,8 @@ def serve_registry(
     seed = read_seed(cluster_path.parent / SEED_DIRECTORY / name)
 
     async def run_node(network: Network) -> None:
-        formation = Formation(name, cluster, network, disk, seed, Random())
+        derived_id = derive_cluster_id(cluster, cluster_path)
+        formation = Formation(name, cluster, network, disk, seed, Random(), derived_id)
         diagnostics = Diagnostics(
             name,
             cluster,
@@ -130,12 +132,14 @@ def serve_store(
         run_coroutine(_run_with_maintenance(watcher, serve))
 
     front_end = FrontEndProcess(run_front_end)
+    from skyledger.deploy.upgrade import derive_cluster_id
     from skyledger.node.store import run_store  # After the fork, because pyarrow starts threads.
 
     disk = _open_disk(cluster, cluster_path, name, data_directory)
 
     async def run_node(network: Network) -> None:
-        formation = Formation(name, cluster, network, disk, {}, Random())
+        derived_id = derive_cluster_id(cluster, cluster_path)
+        formation = Formation(name, cluster, network, disk, {}, Random(), derived_id)
         diagnostics = Diagnostics(
             name,
             cluster,

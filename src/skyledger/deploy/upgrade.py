@@ -2,8 +2,11 @@
 
 import contextlib
 import hashlib
+import secrets
 from collections.abc import Collection
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.certificates import read_public_key
@@ -46,7 +49,7 @@ def stamp_directories(
                 locks.enter_context(lock_data_directory(directories[name]))
             # A directory with the derived id and no marker was upgraded elsewhere, possibly in a rehearsal.
             unmarked_names = [name for name in directories if not markers[name].exists()]
-            cluster_id = _derive_cluster_id(cluster, cluster_path)
+            cluster_id = derive_cluster_id(cluster, cluster_path)
             disks = {
                 name: LocalDisk(directories[name])
                 for name in unmarked_names
@@ -54,7 +57,7 @@ def stamp_directories(
             }
             check_local_directories(cluster, disks)
             for name, disk in disks.items():
-                write_derived_stamp(disk, build_stamp(cluster, name, cluster_id))
+                write_derived_stamp(disk, read_stamp(disk, name) or build_stamp(cluster, name, cluster_id))
         for name, directory in directories.items():  # An interrupted call may have stamped the others.
             if _has_stamp(directory):
                 write_file(LocalDisk(data_directory), markers[name].name, b"")
@@ -64,9 +67,10 @@ def stamp_directories(
 
 
 def write_derived_stamp(disk: Disk, stamp: Stamp) -> None:
-    """A registry node must confirm the stamp with its peers, since other clusters may derive the same id."""
-    if stamp.membership:
-        write_file(disk, UNCONFIRMED_FILE, b"")
+    """A node must confirm the stamp with the registry nodes, since other clusters may derive the same id."""
+    write_file(disk, UNCONFIRMED_FILE, b"")
+    if stamp.membership and not stamp.node_token:
+        stamp = replace(stamp, node_token=secrets.token_hex(8))
     is_prepared = RELEASED_PREPARED_MARKER in disk.list_directory("")
     write_stamp(disk, stamp, PREPARED_FILE if is_prepared else STAMP_FILE)
 
@@ -84,7 +88,7 @@ def _has_stamp(directory: Path) -> bool:
     return any((directory / path).exists() for path in (STAMP_FILE, PREPARED_FILE))
 
 
-def _derive_cluster_id(cluster: ClusterConfig, cluster_path: Path) -> str:
+def derive_cluster_id(cluster: ClusterConfig, cluster_path: Path) -> str:
     """The CAs' public keys are the only random data that all stopped machines have in common."""
     paths = (get_certificate_path(cluster_path.parent, site, AUTHORITY) for site in sorted(cluster.sites))
     return hashlib.sha256(b"".join(map(read_public_key, paths))).hexdigest()[:16]

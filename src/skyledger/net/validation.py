@@ -20,9 +20,17 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     cluster_version: int = INITIAL_CLUSTER_VERSION  # A registry node sends its ledger replica's version.
     max_cluster_version: int = INITIAL_CLUSTER_VERSION  # The highest that the process's build supports.
     node: str | None = None  # A certificate proves only a site and a role.
+    cluster_tokens: tuple[str, ...] = ()  # See `Stamp`.
 
 
 INITIAL_HELLO = Hello()
+# Of a registry node with a ledger that may be foreign. It matches only nodes that have no tokens either.
+PENDING_TOKENS = ("pending",)
+
+
+def are_tokens_conflicting(first: tuple[str, ...], second: tuple[str, ...]) -> bool:
+    """Return whether two `cluster_tokens` are of different clusters. Empty ones match any."""
+    return bool(first and second) and set(first).isdisjoint(second)
 
 
 class PeerValidator:
@@ -50,6 +58,8 @@ class PeerValidator:
             return None
         if own.cluster_id != peer.cluster_id:
             return f"it belongs to cluster {own.cluster_id}, and the caller to cluster {peer.cluster_id}"
+        if are_tokens_conflicting(own.cluster_tokens, peer.cluster_tokens):
+            return f"it and the caller belong to different clusters that derived the id {own.cluster_id}"
         if peer_site == self._site and own.site_incarnation != peer.site_incarnation:
             return (
                 f"it belongs to incarnation {own.site_incarnation} of {peer_site}, "

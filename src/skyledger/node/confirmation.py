@@ -2,83 +2,129 @@
 
 That command derives the id from the CAs, which a rehearsal may share. The ledger's log has better evidence:
 the random nonces of its members (R12.3). Two logs have one in common only if they are of one cluster.
+
+Compaction removes nonces, so the confirmed nodes record lasting evidence. Each has a random `node_token`, and
+takes as its `cluster_tokens` those of a ledger quorum. Quorums intersect, so any two nodes' sets do too.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+import math
+from collections.abc import Awaitable, Callable, Mapping
 
-from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.node.discovery import CALL_TIMEOUT_S
-from skyledger.node.stamp import EMPTY_DIRECTORY_REMEDY, UNCONFIRMED_FILE
-from skyledger.protocol.deployment import GET_LEDGER_NONCES, LedgerNonces
+from skyledger.node.discovery import CALL_TIMEOUT_S, is_ledger_quorum
+from skyledger.node.stamp import EMPTY_DIRECTORY_REMEDY, NONCES_FILE, UNCONFIRMED_FILE, read_file, write_file
+from skyledger.protocol.deployment import GET_LEDGER_NONCES, LedgerNonces, Stamp
 from skyledger.raft.directory import GroupDirectory
-from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.recovery import read_logged_nonces
+from skyledger.system.clock import get_time
 from skyledger.system.disk import Disk
 from skyledger.system.errors import NodeRefusedError, SkyledgerError
 
 LEDGER_DIRECTORY = "ledger"  # As a5ad806 named it.
+NONCES_LIFETIME_S = 30.0
 
 
 def check_local_directories(cluster: ClusterConfig, disks: Mapping[str, Disk]) -> None:
     """Refuse a foreign directory before it is stamped, if `disks`, by node, include a ledger quorum."""
     nonces = {name: each for name, disk in disks.items() if (each := _read_ledger_nonces(disk))}
     matching_nodes = {name: {peer for peer in nonces if nonces[peer] & nonces[name]} for name in nonces}
-    confirmed_nodes = {name for name in nonces if _is_quorum(cluster, matching_nodes[name])}
+    confirmed_nodes = {name for name in nonces if is_ledger_quorum(cluster, matching_nodes[name])}
     for name in nonces:
         if confirmed_nodes and not matching_nodes[name] & confirmed_nodes:
             raise SkyledgerError(_describe_foreign_directory(name))
 
 
-class DirectoryConfirmation:
-    """Answers the peers of one stamped registry node, and delays its Raft groups while it is unconfirmed."""
+def is_confirmed(disk: Disk) -> bool:
+    return UNCONFIRMED_FILE not in disk.list_directory("")
 
-    def __init__(self, name: str, cluster: ClusterConfig, network: Network, disk: Disk) -> None:
-        self._name = name
+
+def record_confirmation(disk: Disk) -> None:
+    disk.remove_file(UNCONFIRMED_FILE)
+    disk.sync_directory("")
+
+
+class DirectoryConfirmation:
+    """Answers the peers of one stamped registry node, and compares its ledger with theirs."""
+
+    def __init__(
+        self, cluster: ClusterConfig, network: Network, disk: Disk, get_stamp: Callable[[], Stamp]
+    ) -> None:
         self._cluster = cluster
         self._network = network
         self._disk = disk
+        self._get_stamp = get_stamp
         self._nonces: frozenset[int] = frozenset()
+        self._reread_at = -math.inf
         self._read_lock = asyncio.Lock()
         network.register_handler(GET_LEDGER_NONCES, self._answer_request)
 
-    async def confirm_directory(self, wait_for: Callable[[str], Awaitable[None]]) -> None:
-        """Return once a confirmed peer or a ledger quorum shares a nonce. Raises `NodeRefusedError`."""
-        if await asyncio.to_thread(self._is_confirmed):
-            return
-        nonces = await self._read_nonces()
-        while nonces:  # A log without entries contradicts no cluster.
-            nodes = self._cluster.list_registry_nodes(self._cluster.sites)
-            results = await asyncio.gather(*map(self._fetch_nonces, nodes))
-            replies = {
-                node: reply for node, reply in zip(nodes, results, strict=True) if reply and reply.nonces
-            }
-            matching_nodes = {node for node, reply in replies.items() if reply.nonces & nonces}
+    async def confirm_directory(self, wait_for: Callable[[str], Awaitable[None]]) -> tuple[str, ...]:
+        """Wait until a confirmed peer or a ledger quorum shares a nonce. Raises `NodeRefusedError`.
+
+        Return the `cluster_tokens`, if they are known by then.
+        """
+        while await self.read_nonces():
+            replies = await self._poll_nodes()
+            matching = self._select_matching(replies)
             confirmed_nodes = {node for node, reply in replies.items() if reply.is_confirmed}
-            if matching_nodes & confirmed_nodes or _is_quorum(self._cluster, matching_nodes):
-                break
-            if _is_quorum(self._cluster, confirmed_nodes):
-                raise NodeRefusedError(_describe_foreign_directory(self._name))
+            if matching.keys() & confirmed_nodes or is_ledger_quorum(self._cluster, matching):
+                return self._choose_tokens(matching)
+            if is_ledger_quorum(self._cluster, confirmed_nodes):
+                raise NodeRefusedError(_describe_foreign_directory(self._get_stamp().node))
             await wait_for(
                 "a majority of two sites' registry nodes to confirm this upgraded directory; only "
-                f"{', '.join(sorted(matching_nodes))} answered with the same ledger"
+                f"{', '.join(sorted(matching))} answered with the same ledger"
             )
-        await asyncio.to_thread(self._disk.remove_file, UNCONFIRMED_FILE)
-        await asyncio.to_thread(self._disk.sync_directory, "")
+        return ()  # A log without entries contradicts no cluster.
 
-    def _is_confirmed(self) -> bool:
-        return UNCONFIRMED_FILE not in self._disk.list_directory("")
+    async def fetch_tokens(self) -> tuple[str, ...]:
+        """Return the `cluster_tokens` of the nodes that share a nonce with this one, if they are known.
 
-    async def _read_nonces(self) -> frozenset[int]:
+        Raises `NodeRefusedError` if a ledger quorum has tokens, and shares no nonce.
+        """
+        if not await self.read_nonces():
+            return ()
+        replies = await self._poll_nodes()
+        tokens = self._choose_tokens(self._select_matching(replies))
+        nodes_with_tokens = (node for node, reply in replies.items() if reply.stamp.cluster_tokens)
+        if not tokens and is_ledger_quorum(self._cluster, nodes_with_tokens):
+            raise NodeRefusedError(_describe_foreign_directory(self._get_stamp().node))
+        return tokens
+
+    async def save_nonces(self) -> None:
+        text = " ".join(map(str, sorted(await self.read_nonces())))
+        await asyncio.to_thread(write_file, self._disk, NONCES_FILE, text.encode())
+
+    def _select_matching(self, replies: Mapping[str, LedgerNonces]) -> dict[str, Stamp]:
+        return {node: reply.stamp for node, reply in replies.items() if reply.nonces & self._nonces}
+
+    def _choose_tokens(self, stamps: Mapping[str, Stamp]) -> tuple[str, ...]:
+        tokens = {token for stamp in stamps.values() for token in stamp.cluster_tokens}
+        node_tokens = {node: stamp.node_token for node, stamp in stamps.items() if stamp.node_token}
+        if not tokens and is_ledger_quorum(self._cluster, node_tokens):
+            tokens = set(node_tokens.values())
+        return tuple(sorted(tokens))
+
+    async def _poll_nodes(self) -> dict[str, LedgerNonces]:
+        nodes = self._cluster.list_registry_nodes(self._cluster.sites)
+        results = await asyncio.gather(*map(self._fetch_nonces, nodes))
+        return {node: reply for node, reply in zip(nodes, results, strict=True) if reply and reply.nonces}
+
+    async def read_nonces(self) -> frozenset[int]:
         async with self._read_lock:
-            if not self._nonces:  # A blank node has none until it catches up.
-                self._nonces = await asyncio.to_thread(_read_ledger_nonces, self._disk)
+            if (
+                not self._nonces or get_time() >= self._reread_at
+            ):  # A blank node has none until it catches up.
+                self._nonces |= await asyncio.to_thread(_read_ledger_nonces, self._disk)
+                self._reread_at = get_time() + NONCES_LIFETIME_S
             return self._nonces
 
     async def _answer_request(self, _caller: Identity, _request: None) -> LedgerNonces:
         try:
-            return LedgerNonces(await self._read_nonces(), await asyncio.to_thread(self._is_confirmed))
+            nonces = await self.read_nonces()
+            return LedgerNonces(nonces, await asyncio.to_thread(is_confirmed, self._disk), self._get_stamp())
         except OSError as error:
             raise RpcError(ErrorCode.UNAVAILABLE, f"cannot read the ledger's log: {error}") from error
 
@@ -90,12 +136,8 @@ class DirectoryConfirmation:
 
 
 def _read_ledger_nonces(disk: Disk) -> frozenset[int]:
-    return read_logged_nonces(GroupDirectory(disk, LEDGER_DIRECTORY))
-
-
-def _is_quorum(cluster: ClusterConfig, nodes: Iterable[str]) -> bool:
-    membership = Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.sites})
-    return membership.has_quorum(dict.fromkeys(nodes, Status.VOTER))
+    saved_nonces = map(int, filter(bytes.isdigit, (read_file(disk, NONCES_FILE) or b"").split()))
+    return read_logged_nonces(GroupDirectory(disk, LEDGER_DIRECTORY)).union(saved_nonces)
 
 
 def _describe_foreign_directory(name: str) -> str:

@@ -8,7 +8,9 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import Network, RpcError
+from skyledger.net.validation import PENDING_TOKENS, are_tokens_conflicting
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
+from skyledger.raft.quorum import Membership, Status
 from skyledger.system.backoff import Backoff
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import SkyledgerError
@@ -23,6 +25,11 @@ MAX_CHECK_INTERVAL_S = 16.0
 
 class ForeignClusterError(SkyledgerError):
     """The cluster that runs at the cluster file's addresses is not the one that this process belongs to."""
+
+
+def is_ledger_quorum(cluster: ClusterConfig, nodes: Iterable[str]) -> bool:
+    membership = Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.sites})
+    return membership.has_quorum(dict.fromkeys(nodes, Status.VOTER))
 
 
 class Discovery:
@@ -41,6 +48,19 @@ class Discovery:
                     return stamp
         return None
 
+    def find_quorum_tokens(self, cluster_id: str | None) -> tuple[str, ...]:
+        """Return `cluster_tokens` that match those of a ledger quorum with `cluster_id`, or none."""
+        tokens_by_node = {
+            node: report.stamp.cluster_tokens
+            for node, report in self.reports.items()
+            if report.stamp.cluster_id == cluster_id
+        }
+        for tokens in tokens_by_node.values():
+            matching_nodes = (node for node, other in tokens_by_node.items() if set(tokens) & set(other))
+            if is_ledger_quorum(self._cluster, matching_nodes):
+                return tokens
+        return ()
+
     async def poll_sites(self, sites: Iterable[str], required_count: int) -> list[Stamp]:
         """Return the majority stamps of `sites`, without waiting for more than `required_count`."""
         sites = list(sites)
@@ -57,6 +77,15 @@ class Discovery:
             report = await self._network.call(node, GET_FORMATION_REPORT, None, timeout_s=CALL_TIMEOUT_S)
             if report.stamp.node == node:  # Cluster files may disagree on the addresses.
                 self.reports[node] = report
+
+
+async def fetch_quorum_tokens(cluster: ClusterConfig, network: Network) -> tuple[str, ...]:
+    """Ask the other sites only once a node of this site has `cluster_tokens`."""
+    discovery = Discovery(cluster, network)
+    await discovery.poll_sites([network.identity.site], 1)
+    if any(report.stamp.cluster_tokens for report in discovery.reports.values()):
+        await discovery.poll_sites(cluster.sites, len(cluster.sites))
+    return discovery.find_quorum_tokens(network.validator.hello.cluster_id)
 
 
 async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
@@ -77,6 +106,13 @@ async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
             raise ForeignClusterError(
                 f"this process belongs to cluster {own_id}, but the running cluster has the id {cluster_id}"
             )
+    own_tokens = network.validator.hello.cluster_tokens
+    if own_tokens != PENDING_TOKENS and are_tokens_conflicting(
+        own_tokens, discovery.find_quorum_tokens(own_id)
+    ):
+        raise ForeignClusterError(
+            f"this process and the running cluster both derived the id {own_id}, but in different upgrades"
+        )
 
 
 @contextlib.asynccontextmanager

@@ -13,11 +13,20 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from random import Random
 
+from msgspec.structs import replace
+
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import Identity, Network
+from skyledger.net.validation import PENDING_TOKENS, are_tokens_conflicting
 from skyledger.node import stamp as stamps
-from skyledger.node.confirmation import DirectoryConfirmation
-from skyledger.node.discovery import Discovery, ForeignClusterError, check_cluster_id, watch_cluster_id
+from skyledger.node.confirmation import DirectoryConfirmation, is_confirmed, record_confirmation
+from skyledger.node.discovery import (
+    Discovery,
+    ForeignClusterError,
+    check_cluster_id,
+    fetch_quorum_tokens,
+    watch_cluster_id,
+)
 from skyledger.node.routes import register_probe_handler
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.system.concurrency import open_background_tasks
@@ -30,6 +39,7 @@ SEED_DIRECTORY = "seeds"  # Beside the cluster file.
 POLL_INTERVAL_S = 0.2
 MAX_POLLS_PER_S = 200  # All empty stores of a site share this rate.
 STAMP_CHECK_INTERVAL_S = 5.0
+PENDING_POLL_INTERVAL_S = 1.0  # Peers that already have tokens refuse the node meanwhile.
 
 
 def read_seed(directory: Path) -> dict[str, bytes]:
@@ -52,7 +62,11 @@ class Formation:
         disk: Disk,
         seed: dict[str, bytes],
         random: Random,
+        derived_id: str | None = None,
     ) -> None:
+        """`derived_id` is the cluster id that `cluster upgrade` computes from this cluster's CAs."""
+        self._derived_id = derived_id
+        self._confirmation: DirectoryConfirmation | None = None  # Of a stamped registry node.
         self._node = cluster.nodes[name]
         self._cluster = cluster
         self._network = network
@@ -94,15 +108,48 @@ class Formation:
             # Peers refuse a foreign node anyway. This stops it before it writes to its own directory.
             discovery = Discovery(self._cluster, self._network)
             majority_stamps = await discovery.poll_sites([site], 1)
-            if any(stamp.cluster_id != self._stamp.cluster_id for stamp in majority_stamps):
+            own_id, own_tokens = self._stamp.cluster_id, self._stamp.cluster_tokens
+            if any(stamp.cluster_id != own_id for stamp in majority_stamps) or any(
+                are_tokens_conflicting(own_tokens, report.stamp.cluster_tokens)
+                for report in discovery.reports.values()
+            ):
                 await check_cluster_id(self._cluster, self._network)
         while self._state != FormationState.STARTED:
             await self._advance_formation()
-        if self._node.role == Role.REGISTRY:
-            confirmation = DirectoryConfirmation(name, self._cluster, self._network, self._disk)
-            await confirmation.confirm_directory(self._wait_for)
+        await self._confirm_directory()
         self.wait_reason = None
         logger.info("%s belongs to cluster %s", name, self._stamp.cluster_id)
+
+    @property
+    def _lacks_tokens(self) -> bool:
+        return self._stamp.cluster_id == self._derived_id and not self._stamp.cluster_tokens
+
+    async def _confirm_directory(self) -> None:
+        if self._node.role == Role.REGISTRY:
+            self._confirmation = DirectoryConfirmation(
+                self._cluster, self._network, self._disk, lambda: self._stamp
+            )
+        if not await asyncio.to_thread(is_confirmed, self._disk):
+            tokens = await self._wait_for_confirmation()
+            stamp = replace(self._stamp, cluster_tokens=self._stamp.cluster_tokens or tokens)
+            while self._stamp != stamp:
+                await self._store_stamp(self._state, stamp, stamps.STAMP_FILE)
+            await asyncio.to_thread(record_confirmation, self._disk)
+        if self._confirmation and self._lacks_tokens and await self._confirmation.read_nonces():
+            self._network.validator.update_hello(cluster_tokens=PENDING_TOKENS)
+
+    async def _wait_for_confirmation(self) -> tuple[str, ...]:
+        """Return the `cluster_tokens`. Without them, a store would obey two foreign registry nodes."""
+        if self._confirmation:
+            return await self._confirmation.confirm_directory(self._wait_for)
+        while not (tokens := self._stamp.cluster_tokens or await self._fetch_tokens()):
+            await self._wait_for("a majority of two sites' registry nodes to confirm the upgrade")
+        return tokens
+
+    async def _fetch_tokens(self) -> tuple[str, ...]:
+        if self._confirmation:
+            return await self._confirmation.fetch_tokens()
+        return await fetch_quorum_tokens(self._cluster, self._network)
 
     async def _advance_formation(self) -> None:
         discovery, site = Discovery(self._cluster, self._network), self._node.site
@@ -182,6 +229,8 @@ class Formation:
         if state == FormationState.STARTED:
             validator = self._network.validator
             validator.update_hello(cluster_id=stamp.cluster_id, site_incarnation=stamp.site_incarnation)
+            if stamp.cluster_tokens:
+                validator.update_hello(cluster_tokens=stamp.cluster_tokens)
 
     async def _wait_for_registries(self, ready_nodes: list[str]) -> None:
         awaited_nodes = (node for node in self._registries if node not in ready_nodes)
@@ -201,7 +250,22 @@ class Formation:
         while True:
             with contextlib.suppress(OSError):  # The node's other users of the disk report its faults.
                 await asyncio.to_thread(stamps.repair_stamp, self._disk, self._stamp)
-            await asyncio.sleep(STAMP_CHECK_INTERVAL_S)
+                if self._lacks_tokens:
+                    await self._add_tokens()
+            is_pending = self._network.validator.hello.cluster_tokens == PENDING_TOKENS
+            await asyncio.sleep(PENDING_POLL_INTERVAL_S if is_pending else STAMP_CHECK_INTERVAL_S)
+
+    async def _add_tokens(self) -> None:
+        """For a directory that started empty, or that an earlier build has upgraded."""
+        if self._confirmation and not self._stamp.node_token:
+            await self._confirmation.save_nonces()
+            await self._replace_stamp(replace(self._stamp, node_token=draw_cluster_id(self._random)))
+        if tokens := await self._fetch_tokens():
+            await self._replace_stamp(replace(self._stamp, cluster_tokens=tokens))
+
+    async def _replace_stamp(self, stamp: Stamp) -> None:
+        await asyncio.to_thread(stamps.write_stamp, self._disk, stamp)
+        self._enter_state(self._state, stamp)
 
     def _install_seed(self) -> None:
         """The stamp is renamed last, so a crash repeats the copy."""

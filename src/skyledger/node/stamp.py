@@ -5,8 +5,10 @@ import zlib
 from contextlib import closing
 
 import msgspec
+from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.net.validation import are_tokens_conflicting
 from skyledger.protocol.deployment import Stamp
 from skyledger.system.disk import Disk
 from skyledger.system.errors import NodeRefusedError
@@ -14,6 +16,7 @@ from skyledger.system.errors import NodeRefusedError
 STAMP_FILE = "stamp"
 PREPARED_FILE = "stamp.prepared"  # The stamp of a cluster that has not formed yet.
 UNCONFIRMED_FILE = "stamp.unconfirmed"  # Marks the stamp as a guess of `cluster upgrade`.
+NONCES_FILE = "stamp.nonces"  # Those of the ledger before the stamp had tokens, to recognize backups by.
 TEMPORARY_FILE = "stamp.new"
 LOCK_FILE = "lock"
 FORMAT_VERSION = 1
@@ -51,7 +54,7 @@ def decode_stamp(data: bytes) -> Stamp | None:
 
 def read_stamp(disk: Disk, name: str, path: str = STAMP_FILE) -> Stamp | None:
     """Return None if `path` is absent. `name` is the node that starts on `disk`."""
-    if (data := _read_file(disk, path)) is None:
+    if (data := read_file(disk, path)) is None:
         return None
     if (stamp := decode_stamp(data)) is None:
         raise NodeRefusedError(f"the data directory of {name} has a corrupt {path}; {EMPTY_DIRECTORY_REMEDY}")
@@ -99,11 +102,18 @@ def write_stamp(disk: Disk, stamp: Stamp, path: str = STAMP_FILE) -> None:
 
 def repair_stamp(disk: Disk, stamp: Stamp) -> None:
     """Restore the `stamp` of a running node, whose file may have been corrupted or deleted."""
-    data = _read_file(disk, STAMP_FILE) or b""
+    data = read_file(disk, STAMP_FILE) or b""
     if data != encode_stamp(stamp):
-        if decode_stamp(data) not in (None, stamp):
+        if (stored := decode_stamp(data)) and not _has_same_identity(stored, stamp):
             raise NodeRefusedError(f"the data directory of {stamp.node} was replaced by a foreign one")
         write_stamp(disk, stamp)
+
+
+def _has_same_identity(stored: Stamp, stamp: Stamp) -> bool:
+    """A write that added tokens may have taken effect although it failed."""
+    if are_tokens_conflicting(stored.cluster_tokens, stamp.cluster_tokens):
+        return False
+    return replace(stored, node_token=stamp.node_token, cluster_tokens=stamp.cluster_tokens) == stamp
 
 
 def write_file(disk: Disk, path: str, data: bytes) -> None:
@@ -113,7 +123,7 @@ def write_file(disk: Disk, path: str, data: bytes) -> None:
     disk.sync_directory(path.rpartition("/")[0])
 
 
-def _read_file(disk: Disk, path: str) -> bytes | None:
+def read_file(disk: Disk, path: str) -> bytes | None:
     try:
         with closing(disk.open_file(path)) as file:
             return file.read(0, MAX_FILE_BYTES)

@@ -2,12 +2,13 @@
 
 import enum
 from types import NoneType
+from typing import Annotated
 
 import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
-from skyledger.specs.stored import StoredMap
+from skyledger.specs.stored import AddedIn, StoredMap
 
 
 class FormationState(enum.StrEnum):
@@ -16,13 +17,16 @@ class FormationState(enum.StrEnum):
     STARTED = "started"  # The node may have taken part in Raft.
 
 
-class Stamp(StoredMap, frozen=True):
-    """The identity of a data directory (R13). A change raises `node.stamp.FORMAT_VERSION`."""
+class Stamp(StoredMap, frozen=True, omit_defaults=True):
+    """The identity of a data directory (R13). An incompatible change raises `node.stamp.FORMAT_VERSION`."""
 
     cluster_id: str
     site_incarnation: int
     node: str
     membership: dict[str, list[str]] | None  # The registry nodes by site. None for a store.
+    # These two distinguish clusters that have derived the same `cluster_id`. See `node.confirmation`.
+    node_token: Annotated[str, AddedIn(4)] = ""
+    cluster_tokens: Annotated[tuple[str, ...], AddedIn(4)] = ()
 
 
 class FormationReport(msgspec.Struct, frozen=True):
@@ -34,6 +38,7 @@ class FormationReport(msgspec.Struct, frozen=True):
 class LedgerNonces(msgspec.Struct, frozen=True):
     nonces: frozenset[int]  # All that the node's ledger log and snapshots hold.
     is_confirmed: bool  # The node's directory is known to belong to this cluster.
+    stamp: Stamp
 
 
 class NodeDescription(msgspec.Struct, frozen=True):
@@ -78,5 +83,5 @@ GET_FORMATION_REPORT: Method[None, FormationReport] = Method(
     allows_readers=True,
 )
 GET_LEDGER_NONCES: Method[None, LedgerNonces] = Method(
-    "get_ledger_nonces", NoneType, LedgerNonces, (Role.REGISTRY,), (Role.REGISTRY,)
+    "get_ledger_nonces", NoneType, LedgerNonces, (Role.REGISTRY,), (Role.REGISTRY,), is_diagnostic=True
 )
