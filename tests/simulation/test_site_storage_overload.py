@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+from collections import Counter
 from unittest import mock
 
 import pytest
@@ -10,8 +11,8 @@ from skyledger.blobs.interface import ThrottledError
 from skyledger.config.cluster import Role
 from skyledger.net.limiter import TARGET_DELAY_S
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.site_storage import BEGIN_WRITE
-from skyledger.protocol.store import CHECK_FILES, READ_RANGES
+from skyledger.protocol.site_storage import BEGIN_WRITE, CONFIRM_WRITE
+from skyledger.protocol.store import CHECK_FILES, READ_RANGES, FileRanges, FileState
 from skyledger.store.client import StoreClient
 from skyledger.store.site_storage import SiteStorage
 from skyledger.store.site_writes import MIN_PERMIT_COUNT, PERMIT_TIMEOUT_S
@@ -112,3 +113,83 @@ async def test_throttling_causes_no_repair_and_no_read_through_the_stores(cluste
     assert await read == contents and READ_RANGES.name not in methods
     await asyncio.sleep(3)
     assert await list_contents_tokens(network) == tokens
+
+
+def throttle_reads(is_throttled):
+    """Patch the mounts, so that opening a path for which `is_throttled` is true raises `ThrottledError`."""
+    open_file = Mount.open_file
+
+    def open_or_throttle(mount, path, *, create=False):
+        if not create and is_throttled(mount._host, path):
+            raise ThrottledError(errno.EBUSY, "SlowDown")
+        return open_file(mount, path, create=create)
+
+    return mock.patch.object(Mount, "open_file", open_or_throttle)
+
+
+async def store_files(cluster, file_count):
+    await asyncio.sleep(6)
+    items = [make_file(size + 1) for size in range(file_count)]
+    client = StoreClient(network := cluster.connect_client(LYRA, Role.WORKER), cluster.config)
+    await client.put_files(items)
+    return network, client, items
+
+
+@simulate_cluster(**IDLE_SITE)
+async def test_file_that_is_always_throttled_is_unreadable_and_fails_no_other(cluster) -> None:
+    network, _, items = await store_files(cluster, 3)
+    files = [file for file, _ in items]
+    with throttle_reads(lambda _, path: files[1].digest.hex() in path):
+        reply = await network.call(STORES[0], CHECK_FILES, files, timeout_s=5)
+    assert reply.states == [FileState.HELD, FileState.UNREADABLE, FileState.HELD]
+    assert (await network.call(STORES[0], CHECK_FILES, files, timeout_s=5)).states == [FileState.HELD] * 3
+
+
+@simulate_cluster(**IDLE_SITE)
+async def test_request_repeats_only_its_throttled_reads(cluster) -> None:
+    network, _, items = await store_files(cluster, 30)
+    read_counts = Counter()  # By second.
+
+    def is_throttled(host, path):
+        if host != STORES[0]:
+            return False
+        if read_counts[int(get_time())] >= 10:
+            return True
+        read_counts[int(get_time())] += 1
+        return False
+
+    request = [FileRanges(file, [0], [file.size]) for file, _ in items]
+    with throttle_reads(is_throttled):
+        reply = await network.call(STORES[0], READ_RANGES, request, timeout_s=10)
+    assert reply == [contents for _, contents in items]
+
+
+@simulate_cluster(**IDLE_SITE)
+async def test_worker_that_is_always_throttled_reads_through_the_stores(cluster) -> None:
+    _, client, [(file, contents)] = await store_files(cluster, 1)
+    start_read = SiteStorage.start_read
+
+    async def read_slowly(storage, function):
+        await asyncio.sleep(0.5)
+        return await start_read(storage, function)
+
+    with (
+        throttle_reads(lambda host, _: host not in STORES),
+        mock.patch.object(SiteStorage, "start_read", read_slowly),
+    ):
+        assert await asyncio.wait_for(client.read_file(file), 35) == contents
+        assert await asyncio.wait_for(client.read_file(file), 3) == contents
+
+
+@simulate_cluster(**IDLE_SITE)
+async def test_large_write_is_confirmed_although_each_read_is_slow(cluster) -> None:
+    network, _, items = await store_files(cluster, 64)
+    start_read = SiteStorage.start_read
+
+    async def read_slowly(storage, function):
+        is_lookup = getattr(function, "func", None) == storage.has_files
+        await asyncio.sleep(0.2 * len(function.args[0]) if is_lookup else 0)
+        return await start_read(storage, function)
+
+    with mock.patch.object(SiteStorage, "start_read", read_slowly):
+        assert await network.call(STORES[0], CONFIRM_WRITE, [file for file, _ in items], timeout_s=5)

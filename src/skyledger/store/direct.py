@@ -36,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 MAX_RETRY_DELAY_S = 3.0  # After a throttled request. Stores retry sooner, so that their work finishes first.
 PROBE_TIMEOUT_S = 20.0  # Outlasts the retries of a throttled request.
+# During an overload the stores would only add requests, but they can replace one damaged object.
+THROTTLED_READ_TIMEOUT_S = 30.0
 MAX_WRITE_FILES = 64
 MAX_PENDING_WRITES = 256
 
@@ -66,6 +68,7 @@ class DirectAccess:
         self._open_lock = asyncio.Lock()
         self._writes: LRUCache[tuple[FileRef, ...], _Write] = LRUCache(MAX_PENDING_WRITES)  # Unconfirmed.
         self._has_read_failure = False
+        self._was_throttled = False  # The latest read was given up for that reason.
 
     async def _open_storage(self) -> SiteStorage:
         """A store supplies the address, because this process's cluster file may be outdated."""
@@ -148,20 +151,24 @@ class DirectAccess:
         storage, buffers = await self._open_storage(), {}
 
         async def read_file(request: FileRanges) -> None:
+            deadline = get_time() + (0.0 if self._was_throttled else THROTTLED_READ_TIMEOUT_S)
             while request.file not in buffers:
-                with suppress(ThrottledError):  # The stores would only add requests.
+                try:
                     async with asyncio.timeout(CALL_TIMEOUT_S):
                         parts = await storage.start_read(partial(storage.read_buffers, request))
                     buffers[request.file] = iter(parts)
+                except ThrottledError:
+                    if get_time() >= deadline:
+                        raise
 
         try:
             await process_items(read_file, requests.values(), THREAD_COUNT)
         except (OSError, SkyledgerError) as error:
             if not self._has_read_failure:
                 logger.warning("cannot read %s, so the stores are asked: %r", storage.address.url, error)
-            self._has_read_failure = True
+            self._has_read_failure, self._was_throttled = True, isinstance(error, ThrottledError)
             return None
-        self._has_read_failure = False
+        self._has_read_failure = self._was_throttled = False
         return [next(buffers[file]) for file, _, _ in ranges]
 
 

@@ -13,6 +13,7 @@ from random import Random
 
 from cachetools import LRUCache, TTLCache
 
+from skyledger.blobs.interface import ThrottledError
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import BlockKey
@@ -24,7 +25,7 @@ from skyledger.store.inventory import Inventory
 from skyledger.store.placement import Placement, get_block_key
 from skyledger.store.site_monitor import StorageMonitor
 from skyledger.store.site_mount import MountVerifier
-from skyledger.store.site_storage import THREAD_COUNT, report_throttling
+from skyledger.store.site_storage import THREAD_COUNT, THROTTLED_RETRY_S, report_throttling
 from skyledger.store.stored_files import FileFault
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import process_items
@@ -39,8 +40,12 @@ MAX_FAULTY_FILES = 100_000
 MISSING_FILE_LIFETIME_S = 3600.0
 CROSS_CHECK_INTERVAL_S = 1.0
 CROSS_CHECK_LIFETIME_S = 300.0  # A later fault of the same file is cross-checked again, for restarted stores.
+# A file counts as unreadable once it is throttled this often in a row while the marker is not.
+MAX_THROTTLED_ROUNDS = 6
+THROTTLING_TIMEOUT_S = 10.0  # Without progress, after which a request's partial results are discarded.
 
 _Results = list[bytes | FileFault]
+_Access = Callable[[list[FileRanges]], Awaitable[_Results]]
 
 
 class SiteInventory(Inventory):
@@ -141,21 +146,12 @@ class SiteInventory(Inventory):
         )
 
     async def _access_files(
-        self,
-        requests: Sequence[FileRanges],
-        access: Callable[[list[FileRanges]], Awaitable[_Results]],
-        batch_size: int,
+        self, requests: Sequence[FileRanges], access: _Access, batch_size: int
     ) -> list[bytes | FileState]:
         """Raises OVERLOADED, or `OSError` if a fault may be that of the whole storage."""
-        results: dict[int, bytes | FileFault] = {}
-
-        async def access_batch(indexes: list[int]) -> None:
-            results.update(zip(indexes, await access([requests[index] for index in indexes]), strict=True))
-
-        started_at, is_refused = get_time(), self.retention.is_refused
-        indexes = (index for index, request in enumerate(requests) if not is_refused(request.file))
+        started_at = get_time()
         with report_throttling(self._storage.address.url):
-            await process_items(access_batch, split_batches(indexes, batch_size), THREAD_COUNT)
+            results = await self._collect_results(requests, access, batch_size)
             if any(isinstance(result, FileFault) for result in results.values()):
                 await self._storage.start_read(self._storage.check_marker)
         states = [
@@ -165,6 +161,43 @@ class SiteInventory(Inventory):
         if FileState.ABSENT in states and self.retention.is_loaded:  # Such an answer can prove a loss.
             await self._verifier.generations.verify_storage()
         return states
+
+    async def _collect_results(
+        self, requests: Sequence[FileRanges], access: _Access, batch_size: int
+    ) -> dict[int, bytes | FileFault]:
+        """Return the results by index, without refused files. Repeat only the throttled accesses.
+
+        A server may throttle one damaged object for ever, as MinIO does without a read quorum.
+        """
+        results: dict[int, bytes | FileFault] = {}
+
+        async def access_batch(indexes: list[int]) -> None:
+            with suppress(ThrottledError):
+                results.update(
+                    zip(indexes, await access([requests[index] for index in indexes]), strict=True)
+                )
+
+        pending = [index for index, item in enumerate(requests) if not self.retention.is_refused(item.file)]
+        round_count, deadline = 0, get_time()
+        while True:
+            await process_items(access_batch, split_batches(pending, batch_size), THREAD_COUNT)
+            if not (throttled := [index for index in pending if index not in results]):
+                return results
+            if len(throttled) < len(pending):
+                round_count, deadline = 0, get_time() + THROTTLING_TIMEOUT_S
+            try:
+                await self._storage.start_read(self._storage.check_marker)
+                round_count += 1
+            except ThrottledError:
+                if get_time() >= deadline:
+                    raise
+                round_count = 0
+                await asyncio.sleep(THROTTLED_RETRY_S)
+            for index in throttled:
+                is_quarantined = requests[index].file in self._quarantined_reads
+                if batch_size == 1 and round_count >= (1 if is_quarantined else MAX_THROTTLED_ROUNDS):
+                    results[index] = FileFault.UNREADABLE
+            pending, batch_size = [index for index in throttled if index not in results], 1
 
     def _record_result(
         self, request: FileRanges, result: bytes | FileFault | None, started_at: float

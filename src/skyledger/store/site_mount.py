@@ -15,16 +15,18 @@ from skyledger.blobs.interface import ThrottledError
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.site_storage import DESCRIBE_MOUNT, FIND_FILES, MountReport, Probe, StorageAddress
+from skyledger.store.concurrency import split_batches
 from skyledger.store.placement import Placement
 from skyledger.store.server import validate_files
 from skyledger.store.site_generation import GenerationTracker
 from skyledger.store.site_monitor import MAX_WITNESSES, WITNESS_TIMEOUT_S, StorageMonitor
-from skyledger.store.site_storage import report_throttling
+from skyledger.store.site_storage import THREAD_COUNT, report_throttling
 from skyledger.system.clock import get_time
-from skyledger.system.concurrency import gather_results
+from skyledger.system.concurrency import gather_results, process_items
 
 WRITE_INTERVAL_S = 5.0
 RETRY_INTERVAL_S = 0.5
+FIND_BATCH_FILES = 2  # Read in sequence, at one S3 round trip each, within `WITNESS_TIMEOUT_S`.
 
 
 class MountVerifier:
@@ -176,8 +178,14 @@ class MountVerifier:
 
     async def has_files(self, files: list[FileRef]) -> bool:
         validate_files(files)
+        results = []
+
+        async def find_batch(batch: list[FileRef]) -> None:
+            results.append(await self._storage.start_read(partial(self._storage.has_files, batch)))
+
         with report_throttling(self._url):
-            return await self._storage.start_read(partial(self._storage.has_files, files))
+            await process_items(find_batch, split_batches(files, FIND_BATCH_FILES), THREAD_COUNT)
+        return all(results)
 
     async def confirm_files(self, files: list[FileRef]) -> bool:
         """Return whether another host sees `files` too. Without a witness, the registry's record decides."""
