@@ -144,3 +144,18 @@ def test_put_syncs_no_directory_that_is_known_to_be_durable():
         put_bytes(SharedBlobStore(disk), key, b"contents")
         assert disk.is_durable(key)
     assert synced_paths == ["files/dr1", *2 * ["files/dr1/1/", "files/dr1/1"]]
+
+
+def test_has_blob_finds_only_existing_keys_and_leaves_no_file(blobs):
+    assert not blobs.has_blob("a/present")
+    put_bytes(blobs, "a/present", b"contents")
+    assert blobs.has_blob("a/present") and not blobs.has_blob("a/absent")
+    assert blobs.list_names("a") == ["present"]
+
+
+def test_stale_listing_does_not_show_that_a_deleted_blob_exists(monkeypatch):
+    put_bytes(blobs := SharedBlobStore(disk := SimulatedDisk()), "a/deleted", b"contents")
+    stale_names = disk.list_directory("a")
+    blobs.delete_blob("a/deleted")
+    monkeypatch.setattr(disk, "list_directory", lambda _: stale_names)
+    assert not blobs.has_blob("a/deleted")

@@ -11,7 +11,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.site_storage import CONFIRM_WRITE, LOCATE_STORAGE
+from skyledger.protocol.site_storage import CONFIRM_WRITE, FIND_FILES, LOCATE_STORAGE
 from skyledger.protocol.storage import Availability
 from skyledger.store import direct
 from skyledger.store.client import StoreClient
@@ -234,3 +234,19 @@ def test_stores_that_all_disagree_stay_out_of_service_until_they_agree(store_cou
         assert (await operator.get_status()).sites[LYRA].store_count == store_count
 
     run_script()
+
+
+@simulate_cluster(**AT_LYRA, worker_count=0)
+async def test_write_is_confirmed_by_stores_that_cached_a_failed_lookup(cluster):
+    file, contents = make_file(100)
+    await asyncio.sleep(5)
+    network = cluster.connect_client(LYRA, Role.WORKER)
+    store_network = cluster.connect_client(LYRA, Role.STORE)
+    storage = SiteStorage(await network.call(STORE, LOCATE_STORAGE, None, timeout_s=5), 0.0)
+    with mock.patch("tests.simulation.mount.LOOKUP_CACHE_S", 60.0):
+        for host in cluster.list_hosts(LYRA, Role.STORE):
+            assert not await store_network.call(host.name, FIND_FILES, [file], timeout_s=5)
+    direct._write_files(storage, [(file, contents)])
+    assert await network.call(STORE, CONFIRM_WRITE, [file], timeout_s=5)
+    cluster.filesystems[LYRA].disk.lose_file(file)
+    assert not await network.call(STORE, CONFIRM_WRITE, [file], timeout_s=5)

@@ -27,6 +27,10 @@ def is_abandoned_temporary(name: str) -> bool:
     return match is not None and int(match[1]) < time.time() - TEMPORARY_LIFETIME_S
 
 
+def format_temporary_name() -> str:
+    return f".tmp-{time.time():.0f}-{secrets.token_hex(12)}"
+
+
 class _FilesystemBlobStore:
     def __init__(self, disk: Disk, cache_lifetime_s: float) -> None:
         self.cache_lifetime_s = cache_lifetime_s
@@ -55,7 +59,7 @@ class _FilesystemBlobStore:
     def put_blob(self, key: str, parts: Iterable[Buffer], size: int) -> None:
         directory = posixpath.dirname(key)
         # Lustre serializes renames between directories with one lock for the whole filesystem.
-        temporary_path = posixpath.join(directory, f".tmp-{time.time():.0f}-{secrets.token_hex(12)}")
+        temporary_path = posixpath.join(directory, format_temporary_name())
         try:
             with closing(self._create_file(temporary_path)) as file:
                 offset = 0
@@ -73,6 +77,19 @@ class _FilesystemBlobStore:
 
     def open_blob(self, key: str) -> Blob:
         return self._disk.open_file(key)
+
+    def has_blob(self, key: str) -> bool:
+        """A cached listing may be stale too, but not one that has a file which this call has created."""
+        directory, name = posixpath.split(key)
+        temporary_path = posixpath.join(directory, temporary_name := format_temporary_name())
+        try:
+            self._disk.open_file(temporary_path, create=True).close()
+        except FileNotFoundError:
+            return False
+        try:
+            return {name, temporary_name} <= set(self.list_names(directory))
+        finally:
+            self._disk.remove_file(temporary_path)
 
     def delete_blob(self, key: str) -> None:
         self._disk.remove_file(key)

@@ -31,6 +31,9 @@ class BlobStore(Protocol):
 
     def open_blob(self, key: str) -> Blob: ...
 
+    def has_blob(self, key: str) -> bool:
+        """Return whether `key` exists now, whatever this machine has cached. It may write to the storage."""
+
     def sync_blobs(self, keys: Iterable[str]) -> None:
         """Make visible blobs durable. Their `put_blob` may still be running, or may have crashed."""
 

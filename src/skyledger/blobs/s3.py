@@ -104,6 +104,13 @@ class S3BlobStore:
     def open_blob(self, key: str) -> Blob:
         return _S3Blob(partial(self._send_request, "get_object", Key=self._prefix + key))
 
+    def has_blob(self, key: str) -> bool:
+        try:
+            self.open_blob(key).close()
+        except FileNotFoundError:
+            return False
+        return True
+
     def sync_blobs(self, keys: Iterable[str]) -> None:
         """An object is durable before it is visible."""
 

@@ -167,12 +167,19 @@ class SiteStorage(StoredFiles):
                 self.delete_old_probes(probe.store)
 
     def has_files(self, files: Iterable[FileRef]) -> bool:
+        if all(map(self._has_file, files)):
+            return True
+        self.check_marker()
+        return False
+
+    def _has_file(self, file: FileRef) -> bool:
         try:
-            for file in files:
-                with closing(self._blobs.open_blob(self._format_key(file))) as blob:
-                    Container(blob, file).verify_size()
-        except (FileNotFoundError, CorruptFileError):
+            with closing(self._blobs.open_blob(self._format_key(file))) as blob:
+                Container(blob, file).verify_size()
+        except FileNotFoundError:  # A search before the write may have cached this result (R16.2).
             self.check_marker()
+            return self._blobs.has_blob(self._format_key(file))
+        except CorruptFileError:
             return False
         return True
 
