@@ -25,13 +25,20 @@ class Machines:
         self.processes, self.formations, self.refusals = {}, {}, {}
         self._started_names = set()
 
-    async def start_nodes(self, names, seed=SEED, duration_s=20, cluster=CLUSTER):
+    async def start_nodes(self, names, seed=SEED, duration_s=20, cluster=CLUSTER, is_seed_used=False):
         for name in names:
             node, process = cluster.nodes[name], SimulatedProcess(name)
             network = self.fabric.connect(name, Identity(node.site, node.role), process)
             own_seed = seed if node.role == Role.REGISTRY else {}
             self.formations[name] = Formation(
-                name, cluster, network, self.disks[name], own_seed, self.random, "derived"
+                name,
+                cluster,
+                network,
+                self.disks[name],
+                own_seed,
+                self.random,
+                "derived",
+                is_seed_used=is_seed_used,
             )
             self.processes[name] = process
             process.create_task(self._run_node(name))

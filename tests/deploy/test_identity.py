@@ -161,3 +161,24 @@ def test_upgrade_gives_all_machines_one_id_and_refuses_a_later_backup(tmp_path):
     shutil.rmtree(tmp_path / names[0] / names[0])
     with pytest.raises(SkyledgerError, match="restored backup"):
         upgrade_machine(names[0])
+
+
+@pytest.mark.parametrize("do_stores_start_late", [False, True])
+def test_empty_registries_form_no_cluster_beside_stores_with_data(do_stores_start_late):
+    @run_on_formed_cluster
+    async def run(machines):
+        stores = sorted({*ALL_NAMES} - {*NAMES})
+        earlier_ids = machines.read_cluster_ids(ALL_NAMES)
+        machines.wipe_disks(NAMES)
+        if do_stores_start_late:
+            machines.cut_power(stores)
+        await machines.start_nodes(NAMES, is_seed_used=do_stores_start_late)
+        if do_stores_start_late:
+            assert "a-store-0 to answer" in machines.formations[NAMES[0]].wait_reason
+            await machines.start_nodes(stores)
+        assert machines.list_started_nodes() == stores
+        assert "Mount or restore" in machines.formations[NAMES[0]].wait_reason
+        machines.wipe_disks(stores)
+        await machines.start_nodes(stores)
+        assert machines.list_started_nodes() == ALL_NAMES
+        assert machines.read_cluster_ids(ALL_NAMES).isdisjoint(earlier_ids)

@@ -37,7 +37,7 @@ from skyledger.net.validation import Hello
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.node.directory import lock_data_directory
 from skyledger.node.discovery import follow_running_cluster
-from skyledger.node.formation import SEED_DIRECTORY, Formation, read_seed
+from skyledger.node.formation import SEED_DIRECTORY, USED_SEED_FILE, Formation, mark_seed_used, read_seed
 from skyledger.node.reloading import ClusterFileWatcher
 from skyledger.node.runtime import open_runtime_disk
 from skyledger.node.stamp import check_directory
@@ -89,11 +89,14 @@ def serve_registry(
         runtime_disk = open_runtime_disk(node)
     else:
         runtime_disk = LocalDisk(create_directory("--runtime-directory", runtime_directory))
-    seed = read_seed(cluster_path.parent / SEED_DIRECTORY / name)
+    seed = read_seed(seed_directory := cluster_path.parent / SEED_DIRECTORY / name)
+    is_seed_used = bool(seed) and (seed_directory / USED_SEED_FILE).exists()
 
     async def run_node(network: Network) -> None:
         derived_id = derive_cluster_id(cluster, cluster_path)
-        formation = Formation(name, cluster, network, disk, seed, Random(), derived_id)
+        formation = Formation(
+            name, cluster, network, disk, seed, Random(), derived_id, is_seed_used=is_seed_used
+        )
         diagnostics = Diagnostics(
             name,
             cluster,
@@ -104,6 +107,7 @@ def serve_registry(
         )
         diagnostics.register_handlers()
         async with formation.join_cluster():
+            await asyncio.to_thread(mark_seed_used, seed_directory)
             await run_registry(
                 name, cluster, network, disk, runtime_disk, Random(), diagnostics.set_disk_failure
             )

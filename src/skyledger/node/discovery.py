@@ -12,7 +12,7 @@ from skyledger.net.validation import PENDING_TOKENS, are_tokens_conflicting
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.raft.quorum import Membership, Status
 from skyledger.system.backoff import Backoff
-from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.concurrency import gather_results, open_background_tasks
 from skyledger.system.errors import SkyledgerError
 from skyledger.system.version import check_cluster_version
 
@@ -71,6 +71,9 @@ class Discovery:
                 _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 stamps = list(filter(None, map(self.find_majority_stamp, sites)))
         return stamps
+
+    async def poll_nodes(self, nodes: Iterable[str]) -> None:
+        await gather_results(map(self._poll_node, nodes))
 
     async def _poll_node(self, node: str) -> None:
         with contextlib.suppress(RpcError):

@@ -4,6 +4,8 @@
 cluster file, so a replacement machine has one too. A node therefore installs its seed only if every registry
 node of every site says that it has never started: no earlier incarnation can then have promised anything to a
 peer. No node starts before all have made that observation and stored the same random cluster id.
+
+All registry nodes may start before their volumes are mounted, so a store with data prevents a new cluster.
 """
 
 import asyncio
@@ -30,12 +32,14 @@ from skyledger.node.discovery import (
 from skyledger.node.routes import register_probe_handler
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.system.concurrency import open_background_tasks
-from skyledger.system.disk import Disk, is_disk_full
+from skyledger.system.disk import Disk, LocalDisk, is_disk_full
 from skyledger.system.errors import NodeRefusedError
 
 logger = logging.getLogger(__name__)
 
 SEED_DIRECTORY = "seeds"  # Beside the cluster file.
+USED_SEED_FILE = "used"  # In a seed's directory, once its node has started.
+MAX_POLLED_STORES = 9
 POLL_INTERVAL_S = 0.2
 MAX_POLLS_PER_S = 200  # All empty stores of a site share this rate.
 STAMP_CHECK_INTERVAL_S = 5.0
@@ -45,6 +49,13 @@ PENDING_POLL_INTERVAL_S = 1.0  # Peers that already have tokens refuse the node 
 def read_seed(directory: Path) -> dict[str, bytes]:
     """Return the contents of the seed's files by relative path, or nothing if `directory` is absent."""
     return {str(path.relative_to(directory)): path.read_bytes() for path in sorted(directory.glob("*/*"))}
+
+
+def mark_seed_used(directory: Path) -> None:
+    with contextlib.suppress(OSError):  # The seed may be deleted or read-only.
+        if not (directory / USED_SEED_FILE).exists():
+            (directory / USED_SEED_FILE).touch()
+            LocalDisk(directory).sync_directory("")
 
 
 def draw_cluster_id(random: Random) -> str:
@@ -63,6 +74,8 @@ class Formation:
         seed: dict[str, bytes],
         random: Random,
         derived_id: str | None = None,
+        *,
+        is_seed_used: bool = False,
     ) -> None:
         """`derived_id` is the cluster id that `cluster upgrade` computes from this cluster's CAs."""
         self._derived_id = derived_id
@@ -72,6 +85,7 @@ class Formation:
         self._network = network
         self._disk = disk
         self._seed = seed
+        self._is_seed_used = is_seed_used
         self._random = random
         self._registries = sorted(cluster.list_registry_nodes(cluster.sites))
         self._state = FormationState.EMPTY
@@ -187,11 +201,29 @@ class Formation:
         prepared = _select_nodes(reports, lambda report: report.state == FormationState.PREPARED)
         if ready != self._registries:
             await self._wait_for_registries(ready)
+        elif condition := await self._check_stores():
+            await self._wait_for(condition)
         elif prepared or self._node.name == self._registries[0]:
             cluster_id = (reports[prepared[0]].stamp if prepared else self._stamp).cluster_id
             await self._store_proposal(cluster_id)
         else:
             await self._wait_for_registries(self._registries[1:])
+
+    async def _check_stores(self) -> str | None:
+        """Return what to wait for, if the site's stores may belong to an earlier cluster."""
+        stores = self._cluster.list_nodes(self._node.site, Role.STORE)[:MAX_POLLED_STORES]
+        await (discovery := Discovery(self._cluster, self._network)).poll_nodes(stores)
+        if started := _select_nodes(discovery.reports, lambda each: each.state == FormationState.STARTED):
+            cluster_id = discovery.reports[started[0]].stamp.cluster_id
+            return (
+                f"the operator: this data directory is empty, but cluster {cluster_id} has data on "
+                f"{', '.join(started)}. Mount or restore the registry nodes' directories and restart them, "
+                "or empty the stores' directories to form a new cluster"
+            )
+        if self._is_seed_used and 2 * len(discovery.reports) <= len(stores):
+            silent_stores = ", ".join(store for store in stores if store not in discovery.reports)
+            return f"{silent_stores} to answer, because this node's seed has been used in an earlier cluster"
+        return None
 
     async def _start_from_seed(self, reports: dict[str, FormationReport]) -> None:
         """Start once all nodes are prepared with this id, which a node that has started with it proves."""
