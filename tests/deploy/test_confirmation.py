@@ -102,6 +102,17 @@ def test_backup_of_an_earlier_build_is_refused_until_its_ledger_matches(is_forei
     run_simulation(run())
 
 
+def test_nodes_without_tokens_accept_only_peers_with_the_same_ledger():
+    async def run():
+        remove_tokens(machines := create_upgraded_machines(NAMES[2:3]))
+        await machines.start_nodes(NAMES[:3])
+        first, second, foreign = (machines.formations[name]._network.validator for name in NAMES[:3])
+        assert first.find_mismatch("a", second.hello) is None
+        assert first.find_mismatch("a", foreign.hello) and foreign.find_mismatch("a", first.hello)
+
+    run_simulation(run())
+
+
 def test_nodes_that_different_quorums_confirm_accept_each_other():
     async def run():
         machines = create_upgraded_machines()

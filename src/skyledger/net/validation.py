@@ -21,16 +21,24 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     max_cluster_version: int = INITIAL_CLUSTER_VERSION  # The highest that the process's build supports.
     node: str | None = None  # A certificate proves only a site and a role.
     cluster_tokens: tuple[str, ...] = ()  # See `Stamp`.
+    ledger_nonces: frozenset[int] = frozenset()  # Sent instead by a registry node that still needs tokens.
 
 
 INITIAL_HELLO = Hello()
-# Of a registry node with a ledger that may be foreign. It matches only nodes that have no tokens either.
-PENDING_TOKENS = ("pending",)
 
 
 def are_tokens_conflicting(first: tuple[str, ...], second: tuple[str, ...]) -> bool:
     """Return whether two `cluster_tokens` are of different clusters. Empty ones match any."""
     return bool(first and second) and set(first).isdisjoint(second)
+
+
+def _are_ledgers_conflicting(first: Hello, second: Hello) -> bool:
+    """A node with `ledger_nonces` may be foreign, so it matches only those that share one of them."""
+    if first.ledger_nonces and second.ledger_nonces:
+        return first.ledger_nonces.isdisjoint(second.ledger_nonces)
+    if first.ledger_nonces or second.ledger_nonces:
+        return bool(first.cluster_tokens or second.cluster_tokens)
+    return are_tokens_conflicting(first.cluster_tokens, second.cluster_tokens)
 
 
 class PeerValidator:
@@ -58,8 +66,8 @@ class PeerValidator:
             return None
         if own.cluster_id != peer.cluster_id:
             return f"it belongs to cluster {own.cluster_id}, and the caller to cluster {peer.cluster_id}"
-        if are_tokens_conflicting(own.cluster_tokens, peer.cluster_tokens):
-            return f"it and the caller belong to different clusters that derived the id {own.cluster_id}"
+        if _are_ledgers_conflicting(own, peer):
+            return f"it and the caller may belong to different clusters that derived the id {own.cluster_id}"
         if peer_site == self._site and own.site_incarnation != peer.site_incarnation:
             return (
                 f"it belongs to incarnation {own.site_incarnation} of {peer_site}, "

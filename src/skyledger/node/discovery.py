@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import Network, RpcError
-from skyledger.net.validation import PENDING_TOKENS, are_tokens_conflicting
+from skyledger.net.validation import are_tokens_conflicting
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.raft.quorum import Membership, Status
 from skyledger.system.backoff import Backoff
@@ -110,9 +110,7 @@ async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
                 f"this process belongs to cluster {own_id}, but the running cluster has the id {cluster_id}"
             )
     own_tokens = network.validator.hello.cluster_tokens
-    if own_tokens != PENDING_TOKENS and are_tokens_conflicting(
-        own_tokens, discovery.find_quorum_tokens(own_id)
-    ):
+    if are_tokens_conflicting(own_tokens, discovery.find_quorum_tokens(own_id)):
         raise ForeignClusterError(
             f"this process and the running cluster both derived the id {own_id}, but in different upgrades"
         )

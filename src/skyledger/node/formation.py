@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import Identity, Network
-from skyledger.net.validation import PENDING_TOKENS, are_tokens_conflicting
+from skyledger.net.validation import are_tokens_conflicting
 from skyledger.node import stamp as stamps
 from skyledger.node.confirmation import DirectoryConfirmation, is_confirmed, record_confirmation
 from skyledger.node.discovery import (
@@ -149,8 +149,8 @@ class Formation:
             while self._stamp != stamp:
                 await self._store_stamp(self._state, stamp, stamps.STAMP_FILE)
             await asyncio.to_thread(record_confirmation, self._disk)
-        if self._confirmation and self._lacks_tokens and await self._confirmation.read_nonces():
-            self._network.validator.update_hello(cluster_tokens=PENDING_TOKENS)
+        if self._confirmation and self._lacks_tokens:
+            self._network.validator.update_hello(ledger_nonces=await self._confirmation.read_nonces())
 
     async def _wait_for_confirmation(self) -> tuple[str, ...]:
         """Return the `cluster_tokens`. Without them, a store would obey two foreign registry nodes."""
@@ -262,7 +262,7 @@ class Formation:
             validator = self._network.validator
             validator.update_hello(cluster_id=stamp.cluster_id, site_incarnation=stamp.site_incarnation)
             if stamp.cluster_tokens:
-                validator.update_hello(cluster_tokens=stamp.cluster_tokens)
+                validator.update_hello(cluster_tokens=stamp.cluster_tokens, ledger_nonces=frozenset())
 
     async def _wait_for_registries(self, ready_nodes: list[str]) -> None:
         awaited_nodes = (node for node in self._registries if node not in ready_nodes)
@@ -284,7 +284,7 @@ class Formation:
                 await asyncio.to_thread(stamps.repair_stamp, self._disk, self._stamp)
                 if self._lacks_tokens:
                     await self._add_tokens()
-            is_pending = self._network.validator.hello.cluster_tokens == PENDING_TOKENS
+            is_pending = bool(self._network.validator.hello.ledger_nonces)
             await asyncio.sleep(PENDING_POLL_INTERVAL_S if is_pending else STAMP_CHECK_INTERVAL_S)
 
     async def _add_tokens(self) -> None:
