@@ -27,6 +27,15 @@ After a reboot of all machines, the site of a refused node waits until that node
 **Second round.** An independent tester (a model) restored a rehearsal that had itself been upgraded, and so had the same id and was confirmed.
 `cluster upgrade` now makes a directory unconfirmed again if it has the derived id and no marker.
 
-**Still open.** Such a backup is accepted if it is restored after the real cluster's upgrade (`tests/known_bugs/known/upgraded_rehearsal_directory_is_accepted.py`).
-Confirming at every start would refuse the cluster's own old disks, whose nonces compaction has removed. The fix is to agree on a new random id after
-confirmation and pass it to the stores; time ran out.
+**Third round.** Such a backup was still accepted if it was restored after the real cluster's upgrade. Confirming at every start would refuse the cluster's own old disks, whose nonces compaction has removed.
+A new id would move the site storage's paths, and needs consensus before Raft starts. Instead each registry node draws a random token, and records those of a ledger quorum that shares its nonces, or copies a matching peer's set.
+Quorums intersect, so two nodes of one cluster always share a token, and `HELLO` compares the sets. Stores copy the set of a quorum.
+
+A cluster that an earlier build upgraded gets its tokens while it runs, because its first upgraded site has no quorum. Until then a node sends its nonces in `HELLO`.
+It saves them in `stamp.nonces`, so that the backup from before this build still matches.
+
+This costs two stamp fields, and a first start of the stores that waits for two sites. Nodes refuse each other for about a second while they adopt tokens.
+In a cluster with a derived id, an earlier build's backup is refused if it shares no nonce with the ledger at this build's first start or since.
+
+**Still open.** A rehearsal on a copy of the cluster's own data shares its nonces. Its directory is refused once the real cluster has tokens, but passes its own to a cluster that has none yet (`tests/known_bugs/test_rehearsals.py`).
+Ignoring peers' tokens would leave the third site waiting whenever only one other site is up.

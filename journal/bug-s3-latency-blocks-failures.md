@@ -2,8 +2,10 @@
 
 **Found by** an independent tester (a model) of clients. At 200 ms, a worker never reported a burst of failures.
 
-**Cause**, from reading. Up to 64 logs are one write, and `has_files` checks them in sequence, beyond the timeout.
+**Cause.** Up to 64 logs are one write, and `has_files` checked them in sequence, beyond a witness's timeout of 10 s.
 
-**Open.** No fix was attempted, because worse bugs came first.
+**Fix.** A store looks them up concurrently, two in each thread.
 
-**Test.** `tests/known_bugs/storage/s3_latency_blocks_failure_reports.py`.
+**Test.** `test_large_write_is_confirmed_although_each_read_is_slow`.
+
+**Cost.** A confirmation that fails no longer stops at the first missing file.
