@@ -22,6 +22,12 @@ def test_other_writer_of_the_same_rows_is_accepted(rows):
     assert is_other_encoding(encode_with_other_writer(rows), encode_table(rows))
 
 
+def test_other_writer_may_store_a_uuid_as_bytes():
+    rows = pa.table({"id": pa.array([bytes(16)], pa.binary(16))})
+    expected = encode_table(rows.cast(pa.schema({"id": pa.uuid()})))
+    assert is_other_encoding(encode_with_other_writer(rows), expected)
+
+
 def test_false_null_count_is_rejected():
     prefix = b"\x18\x08" + (7).to_bytes(8, "little") + b"\x16"  # Thrift: the minimum, then the null count.
     changed = encode_with_other_writer().replace(prefix + b"\x00", prefix + b"\x06")

@@ -53,6 +53,11 @@ def _find_lossy_types(column_type: pa.DataType) -> Iterator[pa.DataType]:
         yield from _find_lossy_types(column_type.field(index).type)
 
 
+def remove_extension_types(schema: pa.Schema) -> pa.Schema:
+    """Return `schema` as pyarrow 18 reads it from Parquet, with bytes for a UUID and text for JSON."""
+    return pa.schema(field.with_type(getattr(field.type, "storage_type", field.type)) for field in schema)
+
+
 def wrap_ra(table: pa.Table, ra: NDArray[np.float64]) -> pa.Table:
     """Return `table` with its column `ra` in [0, 360), and of the same type."""
     if ra.min() < -360 or ra.max() > 720:  # Probably a sentinel, such as -999.

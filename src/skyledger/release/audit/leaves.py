@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 
 from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, decode_table, read_degrees
 from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.leaf_columns import remove_extension_types
 from skyledger.formats.table_leaves import get_position_columns, is_dependent_table, widen_leaf
 from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_centers
 from skyledger.plan.sphere import compute_lengths, compute_unit_vectors, quantize_angles
@@ -28,7 +29,7 @@ def check_leaf(
         check_value("the id column", table.schema[1].name, id_column)
         table = widen_leaf(table, schema)
     else:
-        check_value("schema", table.schema, schema)
+        check_value("schema", remove_extension_types(table.schema), remove_extension_types(schema))
     cells, ids, patches = (convert_to_numpy(table[index], np.int64) for index in range(len(ADDED_COLUMNS)))
     check_column("patch", patches, patch)
     if is_dependent_table(name, schema):

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 
 from skyledger.formats.catalog import choose_encodings
 from skyledger.formats.columns import convert_to_arrow
+from skyledger.formats.leaf_columns import remove_extension_types
 
 WRITER_KEY = b"skyledger.writer"
 
@@ -105,8 +106,10 @@ def is_other_encoding(actual: bytes, expected: bytes) -> bool:
             return footer.schema.equals(expected_footer.schema) and all(
                 footer.row_group(index).equals(expected_footer.row_group(index)) for index in indexes
             )
+        schema = remove_extension_types(files[0].schema_arrow)
         return all(
-            len({encode_table(file.read_row_group(index, use_threads=False)) for file in files}) == 1
+            len({encode_table(file.read_row_group(index, use_threads=False).cast(schema)) for file in files})
+            == 1
             for index in indexes
         )
     except (KeyError, OSError, ValueError, pa.ArrowException):
@@ -116,7 +119,7 @@ def is_other_encoding(actual: bytes, expected: bytes) -> bool:
 def _describe_footer(file: pq.ParquetFile) -> list[object]:
     """Return what readers use to count, skip or convert rows, none of which depends on the encoding."""
     footer = file.metadata
-    facts = [file.schema_arrow, list(footer.metadata), footer.num_rows]
+    facts = [remove_extension_types(file.schema_arrow), list(footer.metadata), footer.num_rows]
     for group in map(footer.row_group, range(footer.num_row_groups)):
         facts += [group.num_rows, group.sorting_columns]
         for index in range(group.num_columns):
