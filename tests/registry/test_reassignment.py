@@ -244,3 +244,15 @@ def test_silent_slots_count_until_they_are_replaced_or_the_grace_period_ends():
     slots.record_timeout(20, now=10)
     assert slots.is_significant(75, now=39)
     assert not slots.is_significant(75, now=40)
+
+
+@pytest.mark.parametrize(("round_trip_count", "is_moved"), [(0, True), (3, False)])
+def test_block_with_returned_jobs_stops_moving(round_trip_count, is_moved):
+    site = ReassigningSite()
+    for _ in range(round_trip_count):
+        site.move_all_blocks(NORTHMOOR, LYRA, MoveReason.REBALANCE)
+        site.move_all_blocks(LYRA, NORTHMOOR, MoveReason.REBALANCE)
+    assert site.poll_work("a", 1000)
+    site.poll_work("a", 0, problem="TMPDIR is too small")
+    commands = [site.observe_sites(now, NO_WORKERS) for now in (0, 10)]
+    assert any(commands) == is_moved

@@ -2,11 +2,16 @@ import heapq
 import math
 from random import Random
 
+import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.protocol.control import ExcludeJobs, JobSet, UpdatePipeline
 from skyledger.protocol.work import DurationSample, HeldLease
-from tests.ledger.fixtures import I0, NORTHMOOR, LedgerHarness
+from tests.ledger.fixtures import I0, NORTHMOOR, PIPELINE, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
+from tests.registry.test_failures import commit_action
+from tests.registry.test_time_limits import leave_one_job
 
 
 def build_site(interior_jobs=1000):
@@ -72,3 +77,58 @@ def test_lognormal_jobs_get_few_copies_from_the_first_wave_on():
         if len(attempts) % 20 == 0:
             site.detect_stragglers()
     assert attempts.count(1) > 0.995 * len(attempts)
+
+
+def list_cancelled_leases(site, lease, now):
+    report_running_jobs(site, "a", lease, len(decode_jobs(lease)), now)
+    return site.scheduler.cancel_leases(site.leases.workers["a"], now)
+
+
+def test_late_lease_with_an_excluded_job_is_cancelled_and_its_other_jobs_run():
+    site = build_site()
+    lease = site.poll_work("a", 4)[0]
+    site.observe_duration(I0, 10.0)
+    assert list_cancelled_leases(site, lease, 1.0) == []
+    commit_action(site, ExcludeJobs([JobSet(lease.block, decode_jobs(lease)[:1].serialize())]))
+    assert list_cancelled_leases(site, lease, 2.0) == []
+    assert list_cancelled_leases(site, lease, 30.0) == [lease.lease_id]
+    jobs = [decode_jobs(item) for item in site.poll_work("a", 4, now=30.0) if not item.exclusion_reason]
+    assert decode_jobs(lease) & BitMap.union(BitMap(), *jobs) == decode_jobs(lease)[1:]
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_timeout_of_an_update_applies_to_earlier_leases(has_failover):
+    site = build_site()
+    lease = site.poll_work("a", 1)[0]
+    commit_action(
+        site, UpdatePipeline(replace(PIPELINE, version="2", image=replace(PIPELINE.image, timeout_s=5)))
+    )
+    if has_failover:
+        site.elect_leader()
+        site.poll_work("a", 1, [lease])
+    assert list_cancelled_leases(site, lease, 4.0) == []
+    assert list_cancelled_leases(site, lease, 6.0) == [lease.lease_id]
+    lease = site.poll_work("a", 1, now=6.0)[0]
+    assert list_cancelled_leases(site, lease, 60.0) == []  # Its worker applies the timeout.
+
+
+def test_job_whose_copies_all_hang_is_copied_after_an_update():
+    site = SiteHarness()
+    leave_one_job(site)
+    for index, name in enumerate("abcd"):
+        (lease,) = site.poll_work(name, 1, now=1000.0 * index)
+        site.observe_duration(lease.block, 1.0)
+        site.poll_work(name, 1, [lease], now=1000.0 * (index + 1))
+        assert site.detect_stragglers() == (name != "d")
+    commit_action(site, UpdatePipeline(replace(PIPELINE, version="2")))
+    assert site.detect_stragglers()
+
+
+def test_job_is_copied_before_its_stage_has_a_success():
+    site = SiteHarness()
+    held = site.poll_work("a", 1000)
+    site.poll_work("a", 1000, held, now=50.0)
+    assert not site.detect_stragglers()
+    site.poll_work("a", 1000, held, now=70.0)
+    assert site.detect_stragglers()
+    assert {lease.attempt for lease in site.poll_work("b", 1000, now=70.0)} == {2}

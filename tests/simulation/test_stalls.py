@@ -8,6 +8,9 @@ import pytest
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import ReleaseRefusedError
+from skyledger.worker.failures import InfrastructureError
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES
@@ -108,3 +111,22 @@ async def test_nodes_that_start_on_a_hung_disk_are_named(cluster: SimulatedClust
             host.start()
         await wait_for_names([registry.name, store.name])
     await wait_for_names([])
+
+
+@pytest.mark.slow
+@simulate_cluster(pipeline=SHORT_JOBS)
+async def test_refusal_for_returned_jobs_is_not_permanent(cluster: SimulatedCluster) -> None:
+    def fail_one_job(key):
+        if key == next(iter(cluster.pipeline.start_counts)):
+            raise InfrastructureError("TMPDIR is full")
+
+    cluster.pipeline.on_start = fail_one_job
+    await cluster.submit_campaign()
+    async with asyncio.timeout(300):
+        while (await cluster.operators[LYRA].get_status()).state != "blocked":
+            await asyncio.sleep(1)
+    with pytest.raises(ReleaseRefusedError, match="keep giving back") as refusal:
+        await publish_release(cluster.operators[LYRA])
+    assert not refusal.value.is_permanent
+    cluster.pipeline.on_start = lambda key: None
+    await finish_without_problems(cluster)

@@ -307,3 +307,13 @@ async def test_dry_run_applies_a_rerun_rule_to_a_minority_of_a_block(cluster):
     await cluster.wait_for_acceptance()
     await cluster.publish_release()
     assert estimate.reused_job_count == (await cluster.operators[LYRA].get_status()).reused_job_count
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST)
+async def test_locally_paused_site_gives_away_a_successors_blocks(cluster):
+    plan = await start_first_campaign(cluster)
+    await cluster.operators[NORTHMOOR].set_site_pause(is_paused=True, reason="cooling")
+    await submit_plan(cluster, "b", plan, reuse_from="a")
+    await cluster.wait_for_acceptance()
+    assert (await cluster.operators[LYRA].get_status()).reused_job_count

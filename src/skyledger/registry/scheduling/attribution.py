@@ -188,6 +188,9 @@ class FailureAttributor:
             return returned[: math.ceil(len(returned) / RETURN_SPLIT_RATIO)]
         return jobs
 
+    def has_returned_jobs(self, block: int) -> bool:
+        return bool((history := self._histories.get(self._get_key(block))) and history.returned)
+
     def list_active_stages(self, machine: str) -> list[str]:
         """Return the stages for which `machine` may need a probe or a confirmation."""
         can_avoid = len(self._leases.machines) > 1

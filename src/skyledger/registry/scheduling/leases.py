@@ -47,6 +47,7 @@ class ActiveLease(_Untracked):
     is_cancelled: bool = False
     is_exclusion: bool = False
     is_probe: bool = False
+    may_precede_update: bool = False  # It may run a pipeline version that has been replaced.
     confirmation_jobs: BitMap | None = None  # In a confirmation: the jobs that have not failed yet.
     resources: Resources = NO_RESOURCES  # The resources that each job needs.
     is_patch: bool = False

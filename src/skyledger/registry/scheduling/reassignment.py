@@ -26,6 +26,8 @@ STALL_FENCE_RATIO = 2.0
 MIN_STALL_S = 30.0
 # An imbalance must last for this share of the recipient's remaining time, so a brief slowdown moves nothing.
 PERSISTENCE_SHARE = 0.1
+# A move resets the count of a job's returns. Up to this epoch, a block may seek a site without the fault.
+MAX_RETURNED_EPOCH = 6
 
 Reports = Mapping[str, SiteReport]
 
@@ -242,7 +244,11 @@ class ReassignmentMachine:
             demand = scheduler.queue.demands.get_initial_demand(block)
             if demand != NO_RESOURCES and not reports[recipient].capacity.can_hold(demand):
                 return False
-            if _may_reuse_results(campaign, block):  # The block's reusable results may be at this site.
+            # The block's reusable results may be at this site, but it matches none during its pause.
+            if not self._registry.is_paused and _may_reuse_results(campaign, block):
+                return False
+            has_moved_often = campaign.ledger.records[block].epoch > MAX_RETURNED_EPOCH
+            if has_moved_often and scheduler.attributor.has_returned_jobs(block):
                 return False
             return block not in campaign.progress  # A move would reset its failed attempts.
 

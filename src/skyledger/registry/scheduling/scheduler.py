@@ -33,6 +33,7 @@ from skyledger.registry.scheduling.losses import LossCounter
 from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_any_demand
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget, is_occupied
 from skyledger.registry.scheduling.stragglers import (
+    UNMEASURED_ESTIMATE,
     compute_lateness,
     find_blocked_leases,
     find_overdue_leases,
@@ -134,6 +135,8 @@ class Scheduler:
                 )
                 lease.queue_s, lease.resources = MAX_WHOLE_BLOCK_S, held.resources
                 lease.is_patch = self.campaign.graph.is_patch_block(held.block)
+                ledger = self.campaign.ledger
+                lease.may_precede_update = ledger.pipeline.version != ledger.spec.pipeline.version
                 self.leases.add_lease(lease)
                 if self.campaign.is_assigned(lease.block, lease.epoch):
                     self.queue.remove_jobs(lease.block, jobs)
@@ -155,12 +158,13 @@ class Scheduler:
                     self.attributor.record_local_fault(worker, lease, jobs, now)
 
     def cancel_leases(self, worker: WorkerState, now: float) -> list[int]:
-        """Return the worker's useless probes, and its leases with only revoked or done jobs left."""
+        """Return the worker's useless probes, and its leases that are obsolete or have no needed job left."""
         for lease in worker.leases.values():
             lease.is_cancelled = bool(lease.unfinished) and not (
                 self._needs_probe(worker, lease, now)
                 if lease.is_probe
                 else self.campaign.select_needed_jobs(lease.block, lease.epoch, lease.unfinished)
+                and not self._is_obsolete(lease, now)
             )
         return [lease.lease_id for lease in worker.leases.values() if lease.is_cancelled]
 
@@ -171,9 +175,9 @@ class Scheduler:
         """Add the overdue leases of `workers` to those to copy. Return whether there are any."""
         is_busy = self.queue.has_jobs
         overdue = find_overdue_leases(self.leases, workers, self.estimate_duration, now, is_busy=is_busy)
-        stragglers = select_stragglers(
-            self.leases, dict.fromkeys((*self._stragglers, *overdue)), is_busy=is_busy
-        )
+        candidates = dict.fromkeys((*self._stragglers, *overdue))
+        is_limited = is_busy or any(self.estimate_duration(lease.block) is None for lease in candidates)
+        stragglers = select_stragglers(self.leases, candidates, is_busy=is_limited)
         stragglers.sort(key=lambda lease: self.queue.ranks.get(lease.block, 0))
         self._stragglers = stragglers[:MAX_STRAGGLERS]
         return bool(stragglers)
@@ -298,6 +302,19 @@ class Scheduler:
             return Estimate(mean_s, DEFAULT_P90_TO_MEAN_RATIO * mean_s)
         return estimate
 
+    def _is_obsolete(self, lease: ActiveLease, now: float) -> bool:
+        """Return whether the lease may hang for a cause that an operator has removed since its grant."""
+        ledger = self.campaign.ledger
+        if lease.may_precede_update and lease.is_confirmed and lease.running:
+            timeout_s = ledger.pipeline.stages[self.campaign.get_stage_name(lease.block)].timeout_s
+            if timeout_s and now - lease.granted_at - lease.last_start_s > timeout_s:
+                return True
+        exclusions = () if lease.is_exclusion else ledger.exclusions.get(lease.block, ())
+        return (
+            any(jobs.intersect(lease.running) for jobs, _ in exclusions)
+            and compute_lateness(lease, self.estimate_duration(lease.block) or UNMEASURED_ESTIMATE, now) > 1
+        )
+
     def _needs_probe(self, worker: WorkerState, lease: ActiveLease, now: float) -> bool:
         return (
             self.attributor.get_health(worker, lease.block).probe_lease_id == lease.lease_id
@@ -335,6 +352,8 @@ class Scheduler:
                     self._refresh_blocks(itertools.filterfalse(self.queue.is_unopened, blocks))
                 case UpdatePipeline():
                     self.attributor.record_pipeline_update()
+                    for lease in self.leases:
+                        lease.may_precede_update = True
                     self.queue.start_rebuild()  # Failed jobs get new attempts, and demands may differ.
         self._action_count = len(campaign.ledger.actions)
 

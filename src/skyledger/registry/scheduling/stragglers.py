@@ -11,6 +11,10 @@ MIN_DELAY_S = 0.5
 BUSY_DELAY_FACTOR = 2.0
 BUSY_SLOT_SHARE = 0.05
 MAX_CENSORING_FACTOR = 20.0
+# Until a stage has a success, a copy needs an idle slot and a lease of this age. The age grows faster with
+# each generation than otherwise, because the jobs may only be long.
+UNMEASURED_ESTIMATE = Estimate(0.0, 60.0)
+UNMEASURED_DELAY_BASE = 8.0
 
 DurationEstimator = Callable[[int], Estimate | None]
 
@@ -34,7 +38,13 @@ def find_overdue_leases(
     delay_factor = BUSY_DELAY_FACTOR if is_busy else 1.0
     for lease in (lease for worker in workers for lease in worker.leases.values()):
         estimate = estimate_duration(lease.block)
-        if estimate is None or lease.is_cancelled or lease.is_probe or lease.generation >= MAX_GENERATION:
+        has_all_copies = lease.generation >= MAX_GENERATION and not lease.may_precede_update
+        if lease.is_cancelled or lease.is_probe or has_all_copies:
+            continue
+        if estimate is None:
+            threshold = UNMEASURED_DELAY_BASE**lease.generation
+            if not is_busy and compute_lateness(lease, UNMEASURED_ESTIMATE, now) > threshold:
+                yield lease
             continue
         # The first jobs to finish are the fastest, so the estimate is too low while most are unfinished.
         censoring_factor = 1 + leases.unfinished_counts[lease.is_patch] / estimate.job_count
