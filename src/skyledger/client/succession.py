@@ -132,9 +132,13 @@ def _pair_blocks(plan: Plan, source: Plan) -> Iterator[tuple[int, int]]:
     shards = source.shards.find_shards(plan.shards.compute_cell_ranges(order)[0], order).tolist()
     yield from ((shard, source_shard) for shard, source_shard in enumerate(shards) if source_shard >= 0)
     common_shards = frozenset(shard for shard in shards if shard >= 0)
+    # Of two blocks with one key, the later wins. One that also fed a removed shard has only removed images.
+    image_blocks = range(source.graph.shard_count, source.graph.block_count)
     source_blocks = {
         (common_shards.intersection(source.graph.readers[block]), get_sites(source, block)): block
-        for block in range(source.graph.shard_count, source.graph.block_count)
+        for block in sorted(
+            image_blocks, key=lambda item: common_shards.issuperset(source.graph.readers[item])
+        )
     }
     for block in range(plan.graph.shard_count, plan.graph.block_count):
         readers = common_shards.intersection(shards[reader] for reader in plan.graph.readers[block])

@@ -55,6 +55,7 @@ class RunQueue:
         self._min_demands: dict[int, Resources] = {}  # Among each block's `unleased` jobs.
         self._open: dict[Resources, list[int]] = {}  # The keys of `unleased`, by that demand and then rank.
         self._unopened: deque[int] = deque()
+        self._reused_counts: dict[int, int] = {}  # For the partly reused blocks in `_unopened`.
         self._unopened_offsets: list[int] = []  # By rank: the jobs of earlier, initially unopened blocks.
         self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
         self._policy_exclusions: Exclusions = {}
@@ -185,12 +186,12 @@ class RunQueue:
         self.refresh_block(block)
 
     def add_matched_block(self, block: int) -> None:
-        """An image block without a reused job waits for its turn, so that backpressure applies to it."""
+        """An image block with jobs to run waits for its turn, so that backpressure applies to it."""
         if self.is_rebuilding or block not in self.ranks or not self._is_opened_lazily(block):
             self.refresh_block(block)
         else:
             bisect.insort(self._unopened, block, key=self.ranks.__getitem__)
-            self.image_job_count += self._graph.job_counts[block]
+            self._add_unopened_jobs(block)
 
     def remove_jobs(self, block: int, jobs: BitMap) -> None:
         if (previous := self.unleased.get(block)) is not None:
@@ -215,7 +216,7 @@ class RunQueue:
             ):
                 return first
             block = self._unopened.popleft()
-            self.image_job_count -= self._graph.job_counts[block]
+            self.image_job_count -= self._graph.job_counts[block] - self._reused_counts.pop(block, 0)
             self.refresh_block(block)
 
     def set_policy_exclusions(self, exclusions: Exclusions) -> None:
@@ -244,7 +245,7 @@ class RunQueue:
         blocks = yield from order_blocks(self._campaign)
         self.ranks = {block: rank for rank, block in enumerate(blocks)}
         self.unleased, self._open, self._unopened, self._excludable = {}, {}, deque(), {}
-        self._min_demands = {}
+        self._min_demands, self._reused_counts = {}, {}
         self.image_job_count = self.patch_job_count = 0
         self._unopened_offsets, offset = [], 0
         for rank, block in enumerate(blocks):
@@ -255,15 +256,27 @@ class RunQueue:
                 self.refresh_block(block)
             else:
                 self._unopened.append(block)
-                offset += self._graph.job_counts[block]
-                self.image_job_count += self._graph.job_counts[block]
+                offset += self._add_unopened_jobs(block)
         self.is_rebuilding = False
+
+    def _add_unopened_jobs(self, block: int) -> int:
+        """Return the number of jobs that `block` adds to `image_job_count`."""
+        job_count = self._graph.job_counts[block]
+        if progress := self._campaign.progress.get(block):
+            self._reused_counts[block] = len(progress.done)
+            job_count -= len(progress.done)
+        self.image_job_count += job_count
+        return job_count
 
     def _is_opened_lazily(self, block: int) -> bool:
         campaign = self._campaign
-        return not (
-            self._graph.is_patch_block(block) or block in campaign.progress or campaign.awaits_reuse(block)
-        )
+        if self._graph.is_patch_block(block) or campaign.awaits_reuse(block):
+            return False
+        if (progress := campaign.progress.get(block)) is None:
+            return True
+        has_run = bool(progress.slot_seconds or progress.failed_by_attempt or progress.excluded)
+        is_partial = campaign.get_block_state(block) is BlockState.PARTIAL
+        return campaign.ledger.spec.reuse is not None and is_partial and not has_run
 
     def _is_runnable(self, block: int) -> bool:
         campaign = self._campaign

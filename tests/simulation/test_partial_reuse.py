@@ -1,4 +1,4 @@
-"""Open bugs of reuse."""
+"""Successors that reuse only a part of a plan or of a block."""
 
 import asyncio
 import dataclasses
@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 from msgspec.structs import replace
+
 from skyledger.config.campaign import Policy
 from skyledger.plan.builder import assemble_plan
 from skyledger.registry.checkpoints import CheckpointPlanner
@@ -15,12 +16,10 @@ from tests.simulation.settings import LYRA, ONLY_LYRA, SKY
 from tests.simulation.successors import build_variant_plan, submit_plan
 from tests.simulation.test_successors import FAST
 
-pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
-
-@pytest.mark.xfail(raises=AssertionError, reason="3.19: a new shard moves unchanged images to another site")
+@pytest.mark.slow
 @simulate_cluster(**FAST, plan_seed=6, exposure_count=8)
-async def test_unchanged_images_are_reused_if_an_added_exposure_creates_a_shard(cluster):
+async def test_unchanged_images_are_reused_if_a_dropped_exposure_removes_a_shard(cluster):
     def build_plan_without(omitted_index, base_shards=None):
         exposures = base.exposures.select_rows(np.delete(np.arange(base.exposure_count), omitted_index))
         return assemble_plan(exposures, base.camera, SKY, pipeline, base_shards)
@@ -37,7 +36,7 @@ async def test_unchanged_images_are_reused_if_an_added_exposure_creates_a_shard(
     assert processed_exposure_ids == {base.exposures.ids.item(added_index)}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="3.19: partly reused blocks ignore max_unaccepted_jobs")
+@pytest.mark.slow
 @simulate_cluster(
     worker_count=0, shares=ONLY_LYRA, exposure_count=96, policy=Policy(), pipeline={"job_seconds": 0.02}
 )
