@@ -1,7 +1,15 @@
 import pytest
 from msgspec.structs import replace
 
-from skyledger.protocol.control import DrainSite, FenceSite, Pause, Resume, ResumeSite, UpdatePipeline
+from skyledger.protocol.control import (
+    DrainSite,
+    FenceSite,
+    Pause,
+    Resume,
+    ResumeSite,
+    SitePause,
+    UpdatePipeline,
+)
 from skyledger.protocol.ledger import Reassign, Rejoin
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.resources import Resources
@@ -256,3 +264,12 @@ def test_block_with_returned_jobs_stops_moving(round_trip_count, is_moved):
     site.poll_work("a", 0, problem="TMPDIR is too small")
     commands = [site.observe_sites(now, NO_WORKERS) for now in (0, 10)]
     assert any(commands) == is_moved
+
+
+def test_paused_site_gives_away_a_border_block_without_a_shard():
+    site = ReassigningSite()
+    moves = [site.campaign.describe_move(block, LYRA) for block in (P0, P1, I0, I1)]
+    site.ledger.apply_command(NORTHMOOR, Reassign(CAMPAIGN, MoveReason.REBALANCE, NORTHMOOR, moves))
+    site.apply_entry(SitePause(True, 0.0, "operator", "cooling"))
+    commands = [site.observe_sites(now, replace(NO_WORKERS, is_paused=True)) for now in (0, 10)]
+    assert list_blocks(commands[-1]) == [BORDER]

@@ -252,9 +252,15 @@ class ReassignmentMachine:
                 return False
             return block not in campaign.progress  # A move would reset its failed attempts.
 
-        return balancer.plan_rebalance(
+        moves = balancer.plan_rebalance(
             recipient, list(scheduler.queue.ranks), is_unstarted, self._link_rate.bytes_per_s
         )
+        if moves or not self._registry.is_paused:
+            return moves
+        # Image blocks otherwise move only with a shard, and other sites' shards would wait for these.
+        movable = find_movable_blocks(campaign.ledger, self._site, [recipient])
+        blocks = filter(is_unstarted, filter(campaign.list_reader_sites, movable))
+        return [campaign.describe_move(block, recipient) for block in blocks]
 
     def _propose_pending_moves(self, campaign: SiteCampaign) -> list[Instruction]:
         modes = self._registry.ledger.site_modes
