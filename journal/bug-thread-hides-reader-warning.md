@@ -7,13 +7,12 @@ astropy clipped the value to 32767, and the release verified.
 
 **Cause.** astropy reports the change only as a warning, and all threads share the filters that make it an error.
 
-**Fix.** If a process that has the pipeline's code has another thread, a new interpreter reads a table's file, unless it is Parquet.
-That includes a command's catalog on a worker that has imported a stage with `in_worker`.
+**Fix.** If another thread changed the filters while astropy read a file, a new interpreter reads it again.
 A per-thread `warnings.filters` was rejected, because `simplefilter` changes the module's own list directly.
 
-**Test.** `tests/worker/test_output_files.py`.
+**Wrong first fix.** It started an interpreter whenever the process had a second thread. An independent tester (a model) showed that this exceeded
+a short `timeout_s`, and that an async FITS campaign took 38 s instead of 11 s (one run each).
 
-**Cost.** One interpreter start, with the reader's imports, for each such file.
+**Tests.** `tests/worker/test_output_files.py`.
 
-**Open regression.** An independent tester (a model) of the fix showed that the reader's start counts against `timeout_s`, and that an async FITS campaign took 38 s instead of 11 s
-(one run each). One reader process should be reused (`tests/known_bugs/workers/catalog_subprocess_exceeds_job_limits.py`).
+**Cost.** One interpreter start for each file that is read again, which counts against `timeout_s`. The detection wraps a private function of `warnings`.

@@ -1,9 +1,13 @@
-"""A pipeline's threads cannot hide that a reader has changed a catalog's value."""
+"""An unusable output fails only its attempt, and a pipeline's threads cannot hide a reader's warning."""
 
+import numpy as np
 import pytest
+from astropy.table import Table
 
+from skyledger.worker import output_files
+from skyledger.worker.processes import output_memory
 from tests.worker.site import PATCH_BLOCK
-from tests.worker.test_isolation import run_jobs
+from tests.worker.test_isolation import build_command_keys, run_jobs
 
 HEADER = """
 import threading, warnings
@@ -41,3 +45,36 @@ def test_clipped_value_fails_although_a_thread_ignores_warnings(install_function
 def test_valid_catalog_is_read_beside_a_thread(install_function):
     run_jobs(site := install_function(BODY.format(last_count=2), "def", HEADER, "patch"), 1, PATCH_BLOCK)
     assert site.list_done_jobs(PATCH_BLOCK) == [0]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("file_format", ["csv", "fits", "votable", "ascii.ecsv"])
+def test_catalog_is_read_without_a_subprocess_beside_an_idle_thread(install_function, file_format):
+    body = f"""
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        Table({{"ra": [job.ra], "dec": [job.dec]}}).write("catalog", format={file_format!r})
+        del subprocess.run
+        return {{"coadd": b"", "catalog": pathlib.Path("catalog")}}"""
+    site = install_function(body, stage="patch", imports="import threading; from astropy.table import Table")
+    run_jobs(site, 1, PATCH_BLOCK)
+    assert site.list_done_jobs(PATCH_BLOCK) == [0], site.get_failure_messages()
+
+
+@pytest.mark.parametrize("has_reader_bug", [False, True])
+def test_unreadable_catalog_of_a_command_fails_the_attempt(
+    install_function, tmp_path, monkeypatch, has_reader_bug
+):
+    table = Table({"ra": [1.0], "dec": [2.0], "moments": np.zeros(1, [("xx", "f4"), ("yy", "f4")])})
+    table.write(path := tmp_path / "catalog.fits")
+    if has_reader_bug:
+        monkeypatch.setattr(output_files, "read_catalog", None)
+    site = install_function("pass", stage="patch", **build_command_keys(f"cp {path} catalog; touch coadd"))
+    run_jobs(site, 1, PATCH_BLOCK)
+    assert ("TypeError" if has_reader_bug else "'moments' is structured") in site.get_failure_messages()[0]
+
+
+@pytest.mark.parametrize("keys", [{}, build_command_keys("truncate -s 20M image")])
+def test_output_that_exceeds_the_memory_of_the_worker_fails_the_attempt(install_function, monkeypatch, keys):
+    monkeypatch.setattr(output_memory, "detect_memory_mib", lambda _: 100)
+    run_jobs(site := install_function("return {'image': bytes(20 << 20), 'mask': b''}", **keys), 1)
+    assert not site.completions and "do not fit in the worker's memory" in site.get_failure_messages()[0]

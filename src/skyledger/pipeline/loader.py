@@ -64,7 +64,6 @@ class Pipeline:
     environments: Sequence[Environment] = ()  # By stage. Only a worker measures them.
     uses_debugger: bool = False
     has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
-    has_worker_imports: bool = False  # Whether the worker has ever imported a stage with `in_worker`.
     coverages: dict[str, StageCoverage] = field(default_factory=dict)  # By the name of a function's stage.
 
 

@@ -74,6 +74,8 @@ def build_arrow_table(columns: Sequence[Column]) -> pa.Table:
     """Return a table with units, UCDs and descriptions as field metadata. Raises `ValueError`."""
     arrays, fields = [], []
     for column in columns:
+        if isinstance(column.data, np.ndarray) and column.data.dtype.names:
+            raise ValueError(f"column {column.name!r} is structured; store each of its fields as a column")
         try:
             arrays.append(array := _convert_to_array(column.data))
         except (pa.ArrowException, OverflowError) as error:

@@ -6,9 +6,11 @@ These filters stay installed instead, and their category matches only inside `ra
 
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from dataclasses import dataclass
+from functools import cache, partial
 
 _CODE_WARNINGS = (
     DeprecationWarning,
@@ -35,14 +37,54 @@ class _DataWarning(Warning, metaclass=_ScopedCategory):
     pass
 
 
+@dataclass(slots=True)
+class FilterMonitor:
+    has_changed: bool = False  # Whether another thread changed the filters during a `raise_warnings`.
+
+
+_monitor: ContextVar[FilterMonitor | None] = ContextVar("monitor", default=None)
+_active_monitors: list[FilterMonitor] = []  # That of the thread that holds `_lock`.
+
+
+@contextmanager
+def monitor_filters() -> Iterator[FilterMonitor]:
+    """Record whether a warning of this thread may have bypassed `raise_warnings`."""
+    _install_change_hooks()
+    token = _monitor.set(monitor := FilterMonitor())
+    try:
+        yield monitor
+    finally:
+        _monitor.reset(token)
+
+
+@cache
+def _install_change_hooks() -> None:
+    """Each function of `warnings` that changes the filters then calls one of these, by Python's version."""
+
+    def record_change(notify: Callable[[], None]) -> None:
+        if not _is_strict.get():
+            for monitor in _active_monitors:
+                monitor.has_changed = True
+        notify()
+
+    for name in vars(warnings).keys() & {"_filters_mutated", "_filters_mutated_lock_held"}:
+        setattr(warnings, name, partial(record_change, getattr(warnings, name)))
+
+
 @contextmanager
 def raise_warnings(ignored_pattern: str) -> Iterator[None]:
     """Raise each warning about data, unless `ignored_pattern` matches the start of its message."""
     with _lock:
-        warnings.filterwarnings("error", category=_DataWarning)
-        warnings.filterwarnings("ignore", ignored_pattern, _DataWarning)
         token = _is_strict.set(True)
+        _active_monitors.append(monitor := _monitor.get() or FilterMonitor())
         try:
+            warnings.filterwarnings("error", category=_DataWarning)
+            warnings.filterwarnings("ignore", ignored_pattern, _DataWarning)
             yield
         finally:
+            # Another thread may have changed the filters, and not yet called the hook.
+            categories = [item[2] for item in warnings.filters[:2]]
+            if threading.active_count() > 1 and categories != [_DataWarning] * 2:
+                monitor.has_changed = True
+            _active_monitors.clear()
             _is_strict.reset(token)

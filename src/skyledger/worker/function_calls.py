@@ -2,7 +2,6 @@
 
 import asyncio
 import pickle
-import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import aclosing
@@ -172,8 +171,7 @@ class FunctionCall(SlotCall):
         }
 
     def _read_file(self, name: str, path: Path) -> Any:
-        stage_name, has_threads = self.group.batch.stage_name, threading.active_count() > 1
-        return read_output_file(self._stage.config, stage_name, name, path, has_pipeline_threads=has_threads)
+        return read_output_file(self._stage.config, self.group.batch.stage_name, name, path)
 
     def _read_batch_files(self, returned: Any) -> BatchResult:
         result = returned if isinstance(returned, BatchResult) else BatchResult(returned)

@@ -73,7 +73,6 @@ class CampaignLoader:
             pipeline,
             environments=environments,
             has_outdated_imports=is_outdated,
-            has_worker_imports=self._original_settings is not None,
         )
 
     def _import_stages(self, pipeline: Pipeline) -> Pipeline:

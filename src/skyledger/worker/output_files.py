@@ -12,13 +12,12 @@ from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.specs.pipeline import StageSpec
+from skyledger.tables.strict_warnings import monitor_filters
 from skyledger.worker.failures import OutputError
 
 
-def read_output_file(
-    config: StageSpec, stage_name: str, name: str, path: Path, *, has_pipeline_threads: bool = False
-) -> bytes | pa.Table:
-    """Raises `OutputError`. `has_pipeline_threads` is whether another thread may run the pipeline's code."""
+def read_output_file(config: StageSpec, stage_name: str, name: str, path: Path) -> bytes | pa.Table:
+    """Raises `OutputError`."""
     try:
         if not path.is_file():
             subject = "the command exited with code 0" if config.command else "the function returned a path"
@@ -28,22 +27,24 @@ def read_output_file(
         if size == config.max_file_bytes + 1:  # The writer has ignored the error of `RLIMIT_FSIZE`.
             raise ValueError(f"the file exceeds max_file_bytes = {config.max_file_bytes}")
         if stage_name == "patch" and name in (CATALOG_OUTPUT, *config.tables):
-            read_table = (
-                _read_in_subprocess if has_pipeline_threads and not _is_parquet(path) else read_catalog
-            )
-            return read_table(path, resolve_column_types(config, name))
+            return _read_table(path, resolve_column_types(config, name))
         return path.read_bytes()
     except (OSError, ValueError) as error:
         raise OutputError(f"output {name!r}: {error}") from error
 
 
-def _is_parquet(path: Path) -> bool:
-    with path.open("rb") as file:
-        return file.read(4) == b"PAR1"
+def _read_table(path: Path, types: dict[str, pa.DataType]) -> pa.Table:
+    """A reader reports a changed value only as a warning, and any thread can replace the warning filters."""
+    with monitor_filters() as monitor:
+        try:
+            table = read_catalog(path, types)
+        except ValueError:
+            if not monitor.has_changed:
+                raise
+    return _read_in_subprocess(path, types) if monitor.has_changed else table
 
 
 def _read_in_subprocess(path: Path, types: dict[str, pa.DataType]) -> pa.Table:
-    """A reader reports a changed value only as a warning, and any thread can replace the warning filters."""
     script = f"import sys; sys.path[:] = sys.argv[1:]; from {__name__} import serve_read; serve_read()"
     command = [sys.executable, "-c", script, *map(str, sys.path)]
     process = subprocess.run(command, input=pickle.dumps((path, types)), stdout=subprocess.PIPE, check=False)

@@ -13,11 +13,12 @@ from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
 from skyledger.system.clock import get_time
-from skyledger.worker.failures import InfrastructureError, OutputError, ProcessError
+from skyledger.worker.failures import InfrastructureError, ProcessError
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.child import ChildProcess
+from skyledger.worker.processes.output_memory import check_output_size
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
@@ -37,14 +38,9 @@ class CommandCall(IsolatedCall):
                 return self._isolate_error(error)
             self._check_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
-            async with self._context.reserve_capacity(_measure_outputs(config, child)):
+            async with self._context.reserve_capacity(byte_count := _measure_outputs(config, child)):
                 results = await asyncio.to_thread(
-                    _read_results,
-                    config,
-                    batch,
-                    child.scratch_directory,
-                    log,
-                    self.group.pipeline.has_worker_imports,
+                    _read_results, config, batch, child.scratch_directory, log, byte_count
                 )
                 if results.failures:
                     await self._check_failure(f"{results.failures[0]}\n{log}")
@@ -110,24 +106,21 @@ async def _build_arguments(builder: ArgumentBuilder) -> list[str]:
 
 
 def _read_results(
-    config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str, has_pipeline_threads: bool
+    config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str, byte_count: int
 ) -> Results:
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
-        return read_output_file(
-            config,
-            batch.stage_name,
-            name,
-            directory / config.get_file_name(name),
-            has_pipeline_threads=has_pipeline_threads,
-        )
+        return read_output_file(config, batch.stage_name, name, directory / config.get_file_name(name))
 
-    returned: object
+    converter = ResultConverter(batch, config)
     try:
-        returned = {name: read_output(name) for name in config.outputs}
-    except OutputError as error:
-        returned = error
-    if isinstance(batch, PatchBatch):  # An output may be a link to an input, so this comes last.
-        batch.inputs[0].copies.remove_files()
-    return ResultConverter(batch, config).convert_job_results(np.arange(1), [returned])
+        check_output_size(byte_count)
+        return converter.convert_job_results(
+            np.arange(1), [{name: read_output(name) for name in config.outputs}]
+        )
+    except Exception as error:  # This is the worker's process, which no contents of a file may end.
+        return converter.convert_job_results(np.arange(1), [error])
+    finally:
+        if isinstance(batch, PatchBatch):  # An output may be a link to an input, so this comes last.
+            batch.inputs[0].copies.remove_files()

@@ -19,6 +19,7 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, Pro
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
+from skyledger.worker.processes.output_memory import check_output_size
 from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.space import SpaceMonitor
 from skyledger.worker.processes.workspace import SharedWorkspaceError
@@ -169,6 +170,7 @@ class FunctionProcess:
         byte_count = await channel.wait_for_message()
         self._deadline.reschedule(None)
         async with self._context.reserve_capacity(byte_count):
+            check_output_size(byte_count)
             if isinstance(batch := await channel.read_message(), SharedWorkspaceError | ProcessError):
                 raise batch
             sys.stderr.write(log := child.log.take_text())
