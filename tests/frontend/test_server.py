@@ -25,7 +25,7 @@ def test_a_cancellation_survives_the_simultaneous_end_of_a_session(iteration_cou
             has_failed.set()
             raise RpcError(ErrorCode.NOT_LEADER, "the term has ended")
 
-        front_end = FrontEnd("store", mock.Mock(), mock.Mock(call_once=call_leader), Random(0))
+        front_end = FrontEnd("store", mock.MagicMock(), mock.Mock(call_once=call_leader), Random(0))
         task = asyncio.create_task(front_end.run())
         await has_failed.wait()
         for _ in range(iteration_count):

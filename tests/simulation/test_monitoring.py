@@ -8,6 +8,7 @@ import pytest
 
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.net.expiry import Expiry
 from skyledger.protocol.problems import ProblemKind
 from skyledger.system.clock import get_time
 from tests.simulation.cluster import SimulatedCluster
@@ -96,3 +97,34 @@ def test_stall_invariant_rejects_a_problem_of_the_wrong_kind() -> None:
         pytest.raises(ViolationError, match="no no_workers problem"),
     ):
         simulate_cluster(worker_count=0)(run_script)()
+
+
+@pytest.mark.slow
+@simulate_cluster(policy=Policy())
+async def test_transfer_totals_survive_restarts(cluster):
+    async def count_manifest_bytes():
+        await asyncio.sleep(5)
+        status = await cluster.operators[LYRA].get_status()
+        return sum(counters["manifest_bytes"] for counters in status.sites[LYRA].inbound_links.values())
+
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    byte_count = await count_manifest_bytes()
+    for host in cluster.list_hosts(LYRA, Role.STORE):
+        host.kill()
+        host.start()
+    assert await count_manifest_bytes() >= byte_count > 0  # A repair may add some.
+    byte_count = await count_manifest_bytes()
+    for host in cluster.list_hosts(LYRA):
+        host.kill()
+        host.start()
+    assert await count_manifest_bytes() >= byte_count
+
+
+@simulate_cluster()
+async def test_status_names_a_certificate_that_only_a_store_sees(cluster):
+    expiry = Expiry("worker.crt", 0.0)
+    cluster.fabric.endpoints[cluster.list_hosts(LYRA, Role.STORE)[0].name].expiry_tracker.add_use(expiry)
+    await asyncio.sleep(5)
+    problems = (await cluster.operators[LYRA].get_status()).problem_details
+    assert [item.cause for item in problems if item.kind == ProblemKind.CERTIFICATE] == [str(expiry)]

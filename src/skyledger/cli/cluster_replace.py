@@ -18,7 +18,6 @@ from skyledger.config.hosts import split_address
 from skyledger.deploy.replacement import (
     check_node_is_down,
     choose_incarnation,
-    is_replacement_running,
     validate_replacement,
     write_replacement,
 )
@@ -44,9 +43,7 @@ def replace_node(
 
     async def prepare_replacement() -> int:
         async with open_operator_network(cluster, cluster_path.parent, site) as network:
-            is_running = await is_replacement_running(cluster, network.identity.site, node, address)
-            if not is_running:
-                await check_node_is_down(network, node)
+            is_running = await check_node_is_down(network, node, address)
             return await choose_incarnation(network, cluster, name, is_running=is_running)
 
     if not is_repeated:

@@ -1,18 +1,15 @@
 """Moves a node's name to a replacement machine (R12.6)."""
 
 import asyncio
-import copy
 import tempfile
 from pathlib import Path
 from typing import Any
 
 import tomlkit
-from msgspec.structs import replace
 
 from skyledger.config.cluster import MAX_INCARNATION, ClusterConfig, Node, Role
 from skyledger.config.hosts import expand_ranges, replace_in_range, split_address, validate_address
 from skyledger.net.rpc import ErrorCode, Network, RpcError
-from skyledger.net.sockets import Connector, DialError
 from skyledger.node.stamp import write_file
 from skyledger.protocol.deployment import DESCRIBE_NODE, GET_INCARNATION
 from skyledger.system.disk import LocalDisk
@@ -35,31 +32,18 @@ def validate_replacement(cluster: ClusterConfig, name: str, address: str | None)
             raise InputError(f"--address: {address!r} is already used by {node.name}")
 
 
-async def is_replacement_running(cluster: ClusterConfig, site: str, node: Node, address: str) -> bool:
-    """A call cannot tell, because a site with the new address relays it to the replacement."""
+async def check_node_is_down(network: Network, node: Node, address: str) -> bool:
+    """Catch a wrong name; safety does not depend on it. Return whether the replacement answers instead.
 
-    async def is_listening(target: Node) -> bool:
-        (moved_cluster := copy.deepcopy(cluster)).move_node(target)
-        connector = Connector(moved_cluster, site, f"{site}-operator")
-        try:
-            (await connector.open_transport(target, PROBE_TIMEOUT_S)).close()
-        except DialError:
-            return False
-        return True
-
-    host, port = split_address(address)
-    if (host, port) == (node.host, node.port) or not await is_listening(replace(node, host=host, port=port)):
-        return False
-    return not await is_listening(node)
-
-
-async def check_node_is_down(network: Network, node: Node) -> None:
-    """This catches a wrong name. Safety does not depend on the machine staying down."""
+    A site that already has the new `address` may relay the call there.
+    """
     try:
-        await network.call(node.name, DESCRIBE_NODE, None, timeout_s=PROBE_TIMEOUT_S)
+        description = await network.call(node.name, DESCRIBE_NODE, None, timeout_s=PROBE_TIMEOUT_S)
+        if split_address(description.address) == split_address(address) != (node.host, node.port):
+            return True
     except RpcError as error:
         if error.code == ErrorCode.UNREACHABLE:
-            return
+            return False
     raise SkyledgerError(f"{node.name} still answers at {node.address}; stop it first")
 
 

@@ -39,6 +39,7 @@ class FrontEnd:
     def __init__(self, store: str, network: Network, leader: LeaderClient, random: Random) -> None:
         self._name = f"{store}.{random.getrandbits(32):08x}"
         self._leader = leader
+        self._expiry_tracker = network.expiry_tracker
         self._backoff = Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
         self._workers = WorkerTable()
         self._reports = ReportRelay(leader)
@@ -148,6 +149,7 @@ class FrontEnd:
             queue_delay_s=max(poll_delay_s, self._reports.measure_queue_delay(now)),
             # An overdue timer shows a slow loop before its callback can record the delay.
             loop_delay_s=max(self._loop_delay_s, now - self._expiry_due_at),
+            certificate_problems=tuple(self._expiry_tracker.list_causes()),
         )
         response = await self._leader.call_once(RELAY_POLLS, batch, timeout_s=REPORT_TIMEOUT_S)
         self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s

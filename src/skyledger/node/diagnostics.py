@@ -72,6 +72,7 @@ class Diagnostics:
             free_bytes=await self._measure_free_bytes(),
             time=time.time(),
             problem=self._disk_failure or self._get_problem(),
+            address=self._cluster.nodes[self._name].address,
         )
 
     async def _measure_free_bytes(self) -> int | None:

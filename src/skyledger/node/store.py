@@ -109,6 +109,7 @@ async def run_store(
         store_count = len(cluster.sites[network.identity.site].stores)
         interval_s = compute_heartbeat_interval(store_count)
         incarnation = cluster.get_incarnation(name)
+        process_token = random.getrandbits(63)
         upload_queue = network.limiter.get_queue(TrafficClass.UPLOAD)
 
         def build_heartbeat() -> StoreHeartbeat:
@@ -131,6 +132,8 @@ async def run_store(
                 has_queue=network.limiter.is_overloaded or upload_queue.estimate_delay() > 0,
                 has_refused_callers=network.limiter.has_refused_callers,
                 store_count=store_count,
+                process_token=process_token,
+                certificate_problems=tuple(network.expiry_tracker.list_causes()),
                 colocated_file_count=inventory.colocated_file_count,
             )
 

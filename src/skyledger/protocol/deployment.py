@@ -49,6 +49,7 @@ class NodeDescription(msgspec.Struct, frozen=True):
     free_bytes: int | None  # None if the disk does not answer.
     time: float  # Unix seconds
     problem: str | None
+    address: str  # As its own cluster file has it.
 
 
 class LinkMeasurement(msgspec.Struct, frozen=True):

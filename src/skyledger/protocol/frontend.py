@@ -38,6 +38,7 @@ class PollBatch(Message, frozen=True):
     worker_timeout_s: float  # The front end's workers find another front end within this time.
     queue_delay_s: float = 0.0  # The age of its oldest poll or report that waits for the leader.
     loop_delay_s: float = 0.0  # The recent peak delay of the front end's own event loop.
+    certificate_problems: tuple[str, ...] = ()
 
 
 class RelayedReply(Message, frozen=True):

@@ -127,6 +127,8 @@ class StoreHeartbeat(Message, frozen=True):
     has_refused_callers: bool = False  # Callers at this site wait to repeat a call after OVERLOADED.
     store_count: int = 0  # The length of the site's `stores` list when this store started.
     colocated_file_count: int = 0  # Files that arrived with `Piece.is_colocated`, since the store started.
+    process_token: int = 0  # Random, and drawn at each start.
+    certificate_problems: tuple[str, ...] = ()
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.

@@ -109,6 +109,18 @@ class GenerationWritten(Message, frozen=True, tag="generation"):
     generation: int
 
 
+class StoreTraffic(Message, frozen=True):
+    """The bytes that all processes of one store have received, by source site and counter."""
+
+    process_tokens: tuple[int, ...] = ()  # The latest last.
+    earlier_bytes: dict[str, dict[str, int]] = {}  # Before the latest process.
+    total_bytes: dict[str, dict[str, int]] = {}
+
+
+class TrafficRecorded(Message, frozen=True, tag="traffic"):
+    stores: dict[str, StoreTraffic]  # Only those that changed.
+
+
 Entry = (
     Completion
     | Failure
@@ -130,6 +142,7 @@ Entry = (
     | SilenceObserved
     | StorageBound
     | GenerationWritten
+    | TrafficRecorded
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
 

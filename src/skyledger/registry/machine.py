@@ -30,6 +30,7 @@ class _Snapshot(StoredArray):
     storage_generation: Annotated[int, AddedIn(4)] = 0
     no_quorum_seconds: Annotated[dict[str, int], AddedIn(4)] = {}
     recent_pauses: Annotated[list[SitePause], AddedIn(4)] = []
+    traffic: Annotated[dict[str, entries.StoreTraffic], AddedIn(4)] = {}
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -51,6 +52,7 @@ class RegistryMachine:
         self.storage_generation = 0
         self.store_count = 0  # Of the latest `StoresAdmitted`.
         self.store_incarnations: dict[str, int] = {}  # Of the replaced stores.
+        self.traffic: dict[str, entries.StoreTraffic] = {}  # By store.
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
@@ -114,6 +116,8 @@ class RegistryMachine:
                 self.storage = entry
             case entries.GenerationWritten(url, generation) if url == self.storage.url:
                 self.storage_generation = generation
+            case entries.TrafficRecorded(stores):
+                self.traffic.update(stores)
             case entries.ViewFrozen():
                 self.campaigns[entry.campaign].state.frozen_view = entry
             case entries.ViewUnfrozen(campaign):
@@ -142,6 +146,7 @@ class RegistryMachine:
             self.silent_seconds,
             self.storage,
             recent_pauses=self._recent_pauses,
+            traffic=self.traffic,
             store_count=self.store_count,
             store_incarnations=self.store_incarnations,
             storage_generation=self.storage_generation,
@@ -161,6 +166,7 @@ class RegistryMachine:
         self.workers = set(state.workers)
         self.audited_tokens = state.audited_tokens
         self.is_paused = state.is_paused
+        self.traffic = state.traffic
         self._recent_pauses = state.recent_pauses
         self.silent_seconds = state.silent_seconds
         self.no_quorum_seconds = state.no_quorum_seconds

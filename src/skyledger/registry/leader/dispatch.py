@@ -78,6 +78,11 @@ class Dispatcher:
     def list_front_end_stores(self) -> set[str]:
         return self._machine.sessions.list_stores()
 
+    def list_certificate_problems(self) -> set[str]:
+        return {
+            cause for item in self._machine.sessions.sessions.values() for cause in item.certificate_problems
+        }
+
     def get_batch_interval(self) -> float:
         return min(BATCH_INTERVAL_PER_WORKER_S * len(self.leases.workers), MAX_BATCH_INTERVAL_S)
 

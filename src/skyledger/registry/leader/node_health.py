@@ -105,5 +105,9 @@ class NodeHealthMonitor:
             if failure := status.restore_failure:
                 remedy = "free space on its disk, or start the other holders and check their disks"
                 yield Problem(ProblemKind.DISK, f"registry node {node} {failure}", remedy)
-        for cause in self._network.expiry_tracker.list_causes():
+        # Workers connect only to stores and front ends.
+        relayed_causes = (
+            self._stores.list_certificate_problems() | self._dispatcher.list_certificate_problems()
+        )
+        for cause in dict.fromkeys([*self._network.expiry_tracker.list_causes(), *sorted(relayed_causes)]):
             yield Problem(ProblemKind.CERTIFICATE, cause, RENEWAL_REMEDY)

@@ -86,6 +86,7 @@ class Reporter:
         problems = describe_waiting_jobs(campaign, exhausted) if campaign else []
         for find_problems in context.problem_sources:
             problems += itertools.islice(find_problems(), MAX_PROBLEMS_PER_SOURCE)
+        inbound_links, relayed_bytes = self._monitor.traffic.sum_counters()
         report = SiteReport(
             site=context.site,
             version=(context.term, next(self._versions)),
@@ -93,12 +94,12 @@ class Reporter:
             capacity=self._describe_capacity(),
             problems=tuple(problems),
             refused_file_count=self._receiver.refused_file_count + self._monitor.count_refused_files(),
-            inbound_links=self._monitor.sum_link_counters(),
+            inbound_links=inbound_links,
             slow_transfers=self._receiver.list_slow_transfers(),
             link_mbit_s=context.cluster.get_link_caps(context.site),
             missing_blocks=self._auditor.serialize_missing_blocks(),
             routes={site: self._peers.get_route(site) for site in context.other_sites},
-            relayed_bytes=self._monitor.sum_relayed_bytes(),
+            relayed_bytes=relayed_bytes,
             repair_block_count=self._auditor.count_pending_blocks(),
             degraded_blocks=self._auditor.serialize_degraded_blocks(),
             drain_dependencies=self._auditor.count_drain_dependencies(),

@@ -91,6 +91,7 @@ class LeaderServices:
         external_inputs.start()
         DocumentFetcher(context, replicator).start()
         node_health.start()
+        self.monitor.traffic.start()
         SchemaProposer(context, link, self.reuser, self.reporter).start()
         JobExcluder(context, self.dispatcher, self.reporter).start()
         Reassigner(context, link, peers, self.dispatcher, self.reporter).start()

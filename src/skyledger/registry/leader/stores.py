@@ -6,7 +6,6 @@ import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
-from operator import attrgetter
 from typing import Any
 
 import msgspec
@@ -19,7 +18,6 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import (
     MAX_REQUESTED_BLOCKS,
     BlockKey,
-    LinkCounters,
     Retention,
     RetentionUpdate,
     StoreHeartbeat,
@@ -29,6 +27,7 @@ from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.storage_binding import StorageBinding
 from skyledger.registry.leader.store_incarnations import StoreIncarnations
 from skyledger.registry.leader.store_list import StoreList
+from skyledger.registry.leader.traffic import TrafficCounter
 from skyledger.system.clock import get_time
 from skyledger.system.errors import NodeReplacedError
 from skyledger.system.events import EventSource
@@ -90,6 +89,7 @@ class StoreMonitor:
         self._binding = StorageBinding(context)
         self._incarnations = StoreIncarnations(context)
         self.store_list = StoreList(context)
+        self.traffic = TrafficCounter(context)
         context.problem_sources.append(self._find_disk_problems)
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
@@ -114,6 +114,7 @@ class StoreMonitor:
             del self._last_report_times[heartbeat.store]
             self._last_report_times[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
+        self.traffic.record_heartbeat(heartbeat)
         if _find_store_problem(heartbeat) or heartbeat.has_refused_callers or not heartbeat.is_writable:
             self._degraded[heartbeat.store] = heartbeat
         else:
@@ -213,19 +214,14 @@ class StoreMonitor:
     def count_refused_files(self) -> int:
         return sum(heartbeat.refused_file_count for heartbeat in self._heartbeats.values())
 
-    def sum_link_counters(self) -> dict[str, dict[str, int]]:
-        rows: defaultdict[str, list[LinkCounters]] = defaultdict(list)
-        for heartbeat in self._heartbeats.values():
-            for site, counters in heartbeat.links.items():
-                rows[site].append(counters)
+    def list_certificate_problems(self) -> set[str]:
+        down_stores = set(self.list_down_stores())
         return {
-            site: {name: sum(map(attrgetter(name), counters)) for name in LinkCounters.__struct_fields__}
-            for site, counters in rows.items()
+            cause
+            for store, heartbeat in self._heartbeats.items()
+            if store not in down_stores
+            for cause in heartbeat.certificate_problems
         }
-
-    def sum_relayed_bytes(self) -> dict[str, int]:
-        counts = [heartbeat.relayed_bytes for heartbeat in self._heartbeats.values()]
-        return {site: sum(item.get(site, 0) for item in counts) for site in self._context.other_sites}
 
     def get_contents_tokens(self) -> dict[str, int]:
         """Return the token of each store whose copies still count."""

@@ -22,6 +22,7 @@ class Session:
     expires_at: float = 0.0
     queue_delay_s: float = 0.0
     loop_delay_s: float = 0.0
+    certificate_problems: tuple[str, ...] = ()
     replies: list[RelayedReply] = field(default_factory=list)
 
     def take_replies(self) -> list[RelayedReply]:
@@ -51,7 +52,7 @@ class SessionTable:
         if session is None or session.number != batch.session:
             raise RpcError(ErrorCode.UNAVAILABLE, f"session {batch.session} of {batch.front_end} has ended")
         session.expires_at, session.queue_delay_s = now + batch.worker_timeout_s, batch.queue_delay_s
-        session.loop_delay_s = batch.loop_delay_s
+        session.loop_delay_s, session.certificate_problems = batch.loop_delay_s, batch.certificate_problems
         self._worker_timeout_s = max(self._worker_timeout_s, batch.worker_timeout_s)
         if batch.polls:
             self._first_poll_at = min(self._first_poll_at, now)
