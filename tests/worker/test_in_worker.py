@@ -157,3 +157,11 @@ def test_jobs_that_end_together_share_a_check_of_the_code(install_statement):
     with mock.patch.object(InstalledCode, "is_unchanged", autospec=True, side_effect=is_unchanged) as check:
         uvloop.run(run_block())
     assert len(site.list_done_jobs()) == 189 and 3 < check.call_count < 60
+
+
+@pytest.mark.parametrize("in_worker", [False, True])
+def test_job_that_cancels_its_own_task_fails(install_statement, in_worker):
+    statement = "asyncio.current_task().cancel(); await asyncio.sleep(1)"
+    run_jobs(site := install_statement(statement, is_in_worker=False, in_worker=in_worker), 1)
+    (message,) = site.get_failure_messages().values()
+    assert "CancelledError" in message

@@ -37,6 +37,10 @@ class JobHooks:
     def check_outcome(self) -> None:
         """Raise `InfrastructureError` if a fault may have caused what the function has returned or raised."""
 
+    def is_cancelled(self) -> bool:
+        """Return whether a `CancelledError` in the current task means that the worker has ended its call."""
+        return (task := asyncio.current_task()) is not None and task.cancelling() > 0
+
     def end_job(self) -> bool:
         """Clean up after a job of a `function`, and return whether the next one may start."""
         return True
@@ -133,7 +137,7 @@ class FunctionCall(SlotCall):
 
     def _report_error(self, error: BaseException) -> None:
         """Raise `error` if it interrupts the call. Anything else, even `SystemExit`, only fails the job."""
-        if self._is_async and _is_interruption(error):
+        if self._is_async and _is_interruption(error, self._hooks):
             raise error
         self._hooks.report_error(error)
 
@@ -193,7 +197,7 @@ def _has_path(outputs: object) -> bool:
     return isinstance(outputs, dict) and any(isinstance(value, Path) for value in outputs.values())
 
 
-def _is_interruption(error: BaseException) -> bool:
+def _is_interruption(error: BaseException, hooks: JobHooks) -> bool:
     if isinstance(error, asyncio.CancelledError):
-        return (task := asyncio.current_task()) is not None and task.cancelling() > 0
+        return hooks.is_cancelled()
     return isinstance(error, KeyboardInterrupt | GeneratorExit | InfrastructureError | DiscardedCallError)

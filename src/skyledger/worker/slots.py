@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing, nullcontext
 from copy import copy
 from dataclasses import dataclass
@@ -99,6 +99,7 @@ class SlotPool:
         self._unchecked: list[_UncheckedResults] = []
         self._has_results = asyncio.Event()
         self._checked_at = -math.inf
+        self._task: asyncio.Task[None] | None = None
         self._reservations = AsyncExitStack()  # The outbox capacity for the outputs in `_unchecked`.
         self._last_job_seconds = {"image": 0.0, "patch": 0.0}
 
@@ -133,6 +134,7 @@ class SlotPool:
                 task.cancel()
 
     async def run(self) -> None:
+        self._task = asyncio.current_task()
         with nullcontext() if self._context.shared_runner else closing(self.runner):
             async with self._reservations, self._tasks:
                 self._tasks.create_task(self._check_results())
@@ -244,12 +246,17 @@ class SlotPool:
     async def _run_call(self, allocation: _Allocation) -> None:
         group = allocation.group
         call = self.runner.create_call(group, partial(self._hold_results, allocation))
-        return_jobs = self._listener.return_jobs
+        return_jobs: Callable[[JobGroup], None] = self._listener.return_jobs
         try:
             for indexes in reversed(await call.run()):
                 group.lease.start_times[indexes] = math.inf
                 self._listener.enqueue_jobs(group.select_jobs(indexes), is_first=True)
             return
+        except asyncio.CancelledError:
+            if group.lease.is_cancelled or self._task is None or self._task.cancelling():
+                raise
+            self.runner.refuse_in_worker(group, "cancelled its own task")
+            return_jobs = partial(self._listener.enqueue_jobs, is_first=True)
         except OutOfMemoryError:
             return_jobs = self._listener.request_memory
         except InfrastructureError as error:

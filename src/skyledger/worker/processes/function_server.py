@@ -143,8 +143,11 @@ class _Server(JobHooks):
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_workspace())
-            while True:
-                self._apply_requests(await self._channel.read_message_when_ready(), tasks)
+            try:
+                while True:
+                    self._apply_requests(await self._channel.read_message_when_ready(), tasks)
+            finally:
+                self._tasks.clear()  # `tasks` cancels them.
 
     def _apply_requests(self, requests: list[Request], tasks: asyncio.TaskGroup) -> None:
         self._batcher.record_request()
@@ -188,6 +191,10 @@ class _Server(JobHooks):
             traceback.print_exception(error)
             if self._uses_debugger:
                 pdb.post_mortem(error.__traceback__)
+
+    def is_cancelled(self) -> bool:
+        """A job may cancel its own task, which then is still in `_tasks`."""
+        return asyncio.current_task() not in self._tasks.values()
 
     def check_outcome(self) -> None:
         self._exit_if_forked()

@@ -55,6 +55,9 @@ class AttemptRunner:
         self._context.is_draining.set()
         self._pool.close_idle_processes()
 
+    def refuse_in_worker(self, group: JobGroup, reason: str) -> None:
+        self._guard.refuse_stage(group, reason)
+
     def create_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
         if group.stage.config.external_inputs:
             return CheckedCall(group, self._hasher, partial(self._create_stage_call, group), on_results)
