@@ -15,8 +15,8 @@
 
 All but the last row are code digest version 4. Stored digests keep their rules.
 
-**What cannot be closed.** A command is not watched as it runs, so a script stays uncovered if its whole name is known only at the site, as from an
-environment variable or an external input. The same holds for what a function's subprocess loads, and for data files. These ways to watch a command were considered:
+**What cannot be closed.** A command is not watched as it runs, so a script stays uncovered if its whole name comes from a file
+outside the digest, such as an external input. The same holds for what a function's subprocess loads, and for data files. These ways to watch a command were considered:
 
 - A view of only the covered files. bash continues after a failed `source`, which would give another silent wrong result, and Python resolves links out of the view.
 - inotify does not say who opened a file, so a backup or `grep` would fail jobs.
@@ -39,6 +39,6 @@ in a wholly covered directory discards the running attempts.
 | A sourced script that another branch writes was not covered | `mask_generated_paths` ignored control flow | A path is masked only from its write to the end of that block |
 | Stale reuse if a wrapper runs the unpickler | Only the command's own Python files were searched | All the stage's scripts and its arguments are |
 | A library beside a linked module's target failed jobs | That directory was checked as a whole | If it is on `sys.path`, its other modules and packages are libraries |
-| A script whose whole name comes from data was not covered | Only code was searched for names | `submit` also searches parameters and covered text files. A row's value is checked before the command starts |
+| A script whose whole name comes from data was not covered | Only code was searched for names | `submit` also searches parameters and covered text files. A worker checks the variables that the scripts mention when it loads the version, and a row's values before the command starts |
 
 A script that a shared parameter or settings file merely mentions is now covered too, so sites need it, and a change to it reruns the stage.

@@ -22,10 +22,10 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(instal
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="3.6: code_digest omits a script that a variable names"
+    raises=AssertionError, strict=True, reason="3.6: code_digest omits a script that an outside file names"
 )
-def test_changed_script_whose_name_comes_from_the_site_gives_no_result(
-    install_function, tmp_path, monkeypatch
+def test_changed_script_whose_name_comes_from_an_outside_file_gives_no_result(
+    install_function, tmp_path, tmp_path_factory
 ):
     async def run_job():
         async with site.start_worker(1):
@@ -37,8 +37,8 @@ def test_changed_script_whose_name_comes_from_the_site_gives_no_result(
     script = tmp_path / "steps/calibrate.sh"
     script.parent.mkdir()
     script.write_text("printf 'submitted code' > image")
-    monkeypatch.setenv("STEP", str(script))
-    (tmp_path / "stage.sh").write_text('sh "$STEP"; touch mask')
+    (list_path := tmp_path_factory.mktemp("site") / "steps.txt").write_text(str(script))
+    (tmp_path / "stage.sh").write_text(f"xargs sh < {list_path}; touch mask")
     site = install_function("pass", function=None, command=("sh", "{pipeline}/stage.sh"))
     script.write_text("printf 'changed code' > image")
     uvloop.run(run_job())

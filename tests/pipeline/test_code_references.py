@@ -162,6 +162,17 @@ def test_stage_that_declares_its_files_keeps_its_digests(tmp_path):
     assert pin_stage(tmp_path, keys, source).image == pin_stage(tmp_path, keys, source, 3).image
 
 
+def test_script_that_a_variable_names_must_be_declared(tmp_path, monkeypatch):
+    source = 'echo $SLURM_JOB_NAME; sh "$STEP"'
+    for name in ("SLURM_JOB_NAME", "UNUSED"):
+        monkeypatch.setenv(name, "band_r.sh")
+    verify_code(spec := pin_stage(tmp_path, SHELL, source), tmp_path)
+    monkeypatch.setenv("STEP", str(tmp_path / "lib/nested.sh"))
+    with pytest.raises(CodeMismatchError, match=r"can load .*lib/nested\.sh"):
+        verify_code(spec, tmp_path)
+    verify_code(pin_stage(tmp_path, SHELL | {"files": ("lib/nested.sh",)}, source), tmp_path)
+
+
 def test_script_that_only_a_site_has_is_refused(tmp_path):
     spec = pin_stage(tmp_path, SHELL, ". $HERE/band_$1.sh")
     (tmp_path / "bin/band_g.sh").touch()

@@ -20,6 +20,7 @@ from skyledger.pipeline.command_files import (
     names_whole_directory,
 )
 from skyledger.pipeline.directory_changes import DirectorySnapshot, describe_wal_database
+from skyledger.pipeline.environment.variables import find_variable_names, select_variables
 from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script, is_script
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
@@ -144,7 +145,7 @@ def _list_declared_names(spec: PipelineSpec, key: str, script_imports: Mapping[s
 
 
 def _list_referenced_scripts(
-    spec: PipelineSpec, key: str, covered: set[Path], directory: Path
+    spec: PipelineSpec, key: str, covered: set[Path], directory: Path, site_values: Iterable[str] = ()
 ) -> tuple[str, ...]:
     """Return the further scripts that the stage's `covered` files can load, relative to `directory`."""
     stage = spec.stages[key]
@@ -162,7 +163,7 @@ def _list_referenced_scripts(
         finder.add_shell_text(command, directory)
     if stage.command or finder.paths - modules:  # A function's own modules are checked while it runs.
         settings = (path for path in covered - finder.paths if path.is_relative_to(directory))
-        finder.add_data(_list_texts(spec.get_parameters(key)), settings)
+        finder.add_data(chain(_list_texts(spec.get_parameters(key)), site_values), settings)
     return tuple(sorted(str(path.relative_to(directory)) for path in finder.paths - covered - modules))
 
 
@@ -181,12 +182,21 @@ def check_site_scripts(spec: PipelineSpec, code: "InstalledCode", directory: Pat
             paths = set(chain(*find_stage_files(spec, key, directory)))
             # `_pin_stages` adds lock files to `spec.files` without following their references.
             paths -= {directory / item.environment for item in spec.stages.values() if item.environment}
-            paths.update(directory / name for name in _list_referenced_scripts(spec, key, paths, directory))
+            values = _list_variable_values(stage, paths, directory)
+            names = _list_referenced_scripts(spec, key, paths, directory, values)
+            paths.update(directory / name for name in names)
             if extra_paths := paths - set(code.files.values()):
                 raise CodeMismatchError(
                     f"pipeline.{key} can load {min(extra_paths)}, which is not part of pipeline version "
-                    f"{spec.version!r}; remove the file, or submit a version that has it"
+                    f"{spec.version!r}; remove the file, or submit a version whose files include it"
                 )
+
+
+def _list_variable_values(stage: StageSpec, paths: set[Path], directory: Path) -> list[str]:
+    """Return this worker's values of the environment variables that the command or its scripts mention."""
+    scripts = (path for path in paths if is_pipeline_script(path, directory))
+    texts = [imports.read_source(path).decode(errors="replace") for path in scripts]
+    return list(select_variables(find_variable_names("\n".join([*texts, *(stage.command or ())]))).values())
 
 
 def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
