@@ -1,4 +1,4 @@
-# A site that answered but could not dial was never fenced (2.7, partly fixed)
+# A site that answered but could not dial was never fenced (2.7)
 
 **Found by** an independent tester (a model) of the core. With one site's outbound connections dropped, no site made progress.
 
@@ -8,9 +8,15 @@
 After 30 s the site gets no offers or blocks, and after `fence_after_s` as well it is fenced. The 30 s let an [unfit leader](bug-unfit-leader-keeps-leading.md) hand over first.
 Its stores remain a source of files.
 
-**Tests.** The last three tests of `tests/simulation/test_outages.py`.
+**Tests.** `test_a_site_that_answers_but_cannot_dial_is_fenced_after_30_s` and the tests after it, in `tests/simulation/test_outages.py`.
 
 **Cost.** The stored field `no_quorum_seconds`, in cluster version 4. A site that is too overloaded to read the ledger once in that time is fenced too.
 
-**Open.** If only a site's stores are cut off from the other sites, it has a quorum and is not fenced (`tests/known_bugs/core/site_with_isolated_stores_is_never_fenced.py`).
-No fix was built: failed handoffs do not show which side is at fault, and a wrong guess revokes done jobs. `site fence` ends the stall.
+## Only the stores are cut off
+
+That tester and one of histories also cut only the links of a site's stores. The site kept its quorum and counted as able to work, so the campaign stalled.
+
+Every 5 s of a campaign, one of the site's stores now probes other sites' stores, which dial back. A site counts as unable to work after 30 s without such a route,
+and then gives up its blocks as in any stall. That time counts only while the other two sites' stores reach each other, because failed transfers alone do not show which side is at fault.
+
+The cost is that probe and two methods. A failover at the site restarts the timeout. Until the stall, the other sites' blocks that it reads may wait for its receipts.

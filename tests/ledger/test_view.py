@@ -1,13 +1,25 @@
+import pytest
 from msgspec.structs import replace
 
 from skyledger.ledger import view
 from skyledger.ledger.outages import estimate_fence_cost
-from skyledger.protocol.control import Cancel, RetryJobs
+from skyledger.protocol.control import Cancel, DrainSite, ResumeSite, RetryJobs
 from skyledger.protocol.ledger import AddHolder
 from skyledger.protocol.operator import FenceCost
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
-from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, SITES, LedgerHarness, build_seal
+from tests.ledger.fixtures import (
+    BORDER,
+    CAMPAIGN,
+    I0,
+    I1,
+    LYRA,
+    NORTHMOOR,
+    SITES,
+    WESTHAVEN,
+    LedgerHarness,
+    build_seal,
+)
 
 
 def build_status(ledger, age_s=0.0, **northmoor):
@@ -107,3 +119,34 @@ def test_failed_jobs_of_a_silent_site_are_no_problem_after_a_cancellation():
     assert failed in build_status(ledger, **report).problem_details
     ledger.commit_action(Cancel())
     assert build_status(ledger, **report).problem_details == [disk]
+
+
+def list_drain_blockers(ledger, **fields):
+    """Lyra and Westhaven have confirmed their copies during Northmoor's first drain."""
+    fields = {"routes": dict.fromkeys(SITES, "direct"), "drain_return_counts": {NORTHMOOR: 0}} | fields
+    reports = {
+        site: AgedReport(SiteReport(site, (1, 1), drain_dependencies={NORTHMOOR: 0}, **fields), 0.0)
+        for site in SITES
+    }
+    return (
+        view.build_status(ledger.machine.ledger, ledger.campaign, reports, LYRA, 0.0)
+        .sites[NORTHMOOR]
+        .drain_blockers
+    )
+
+
+@pytest.mark.parametrize("route", ["relayed", "down"])
+def test_drain_waits_for_a_direct_link_between_the_other_sites(route):
+    ledger = LedgerHarness([LYRA] * 5)
+    ledger.commit_action(DrainSite(NORTHMOOR), NORTHMOOR)
+    assert not list_drain_blockers(ledger)
+    (blocker,) = list_drain_blockers(ledger, routes={LYRA: "direct", WESTHAVEN: route})
+    assert blocker.startswith("lyra has no direct link to westhaven")
+
+
+def test_drain_ignores_the_confirmations_of_an_earlier_drain():
+    ledger = LedgerHarness([LYRA] * 5)
+    for action in (DrainSite, ResumeSite, DrainSite):
+        ledger.commit_action(action(NORTHMOOR), NORTHMOOR)
+    assert "lyra has not yet reported its copies" in list_drain_blockers(ledger)
+    assert not list_drain_blockers(ledger, drain_return_counts={NORTHMOOR: 1})

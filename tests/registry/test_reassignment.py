@@ -189,6 +189,20 @@ def test_stall_timeout_doubles_for_blocks_that_stalled_another_site(owner, timeo
     assert site.observe_sites(timeout_s + 1, Capacity()).reason == MoveReason.STALL
 
 
+def test_site_without_workers_keeps_its_finished_blocks_until_its_stores_stall_too():
+    site, capacity = ReassigningSite(), Capacity(can_hand_off=True)
+    for block in (I0, BORDER, P0):
+        site.seal_block(block)
+    site.complete_jobs(I1, [0])
+    assert site.observe_sites(0, capacity) is None
+    command = site.observe_sites(201, capacity)
+    assert list_blocks(command) == [P1, I1]
+    site.ledger.apply_command(NORTHMOOR, command)
+    assert site.observe_sites(1000, capacity) is None
+    assert [site.observe_sites(now, Capacity()) for now in (1001, 1201)] == [None, None]
+    assert list_blocks(site.observe_sites(1202, Capacity())) == [P0, I0, BORDER]
+
+
 def test_pause_is_no_stall():
     site = ReassigningSite()
     site.ledger.commit_action(Pause())

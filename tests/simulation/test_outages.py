@@ -312,3 +312,42 @@ async def test_an_outage_of_the_whole_ledger_causes_no_fence(cluster: SimulatedC
     cluster.pipeline.job_seconds = 0.1
     await cluster.wait_for_acceptance()
     assert MoveReason.FENCE not in list_move_reasons(cluster)
+
+
+def cut_store_links(cluster: SimulatedCluster, site: str, cut: Cut, *, is_inbound: bool = False) -> None:
+    for store, other in itertools.product(cluster.list_hosts(site, Role.STORE), cluster.list_hosts()):
+        if other.site != site:
+            cluster.fabric.cut_node_link(*(other.name, store.name)[:: 1 if is_inbound else -1], cut)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("cut", "is_inbound"), [(Cut.BOTH_DIRECTIONS, False), (Cut.DIALS, False), (Cut.DIALS, True)]
+)
+def test_a_site_whose_stores_are_cut_off_gives_its_blocks_away(cut: Cut, is_inbound: bool) -> None:
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await start_campaign(cluster, done_job_count=1)
+        cut_store_links(cluster, NORTHMOOR, cut, is_inbound=is_inbound)
+        await asyncio.sleep(38)
+        assert MoveReason.STALL not in list_move_reasons(cluster)
+        await asyncio.sleep(10)
+        problems = (await cluster.operators[LYRA].get_status()).problems
+        assert any("the stores of northmoor have no route" in text for text in problems)
+        cluster.pipeline.job_seconds = 0.1
+        await cluster.wait_for_acceptance()
+        await cluster.publish_release()
+
+    simulate_long_jobs(run_script)()
+
+
+@pytest.mark.slow
+@simulate_long_jobs
+async def test_no_site_gives_up_its_blocks_while_all_stores_are_cut_off(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    for site in (LYRA, NORTHMOOR):
+        cut_store_links(cluster, site, Cut.BOTH_DIRECTIONS)
+    await asyncio.sleep(80)
+    cluster.fabric.heal_all()
+    cluster.pipeline.job_seconds = 0.1
+    await cluster.finish_campaign()
+    assert set(list_move_reasons(cluster)) <= {MoveReason.REBALANCE}

@@ -1,5 +1,6 @@
 """What the absence of a site means for the campaign: the cost of a fence, and the progress of a drain."""
 
+import itertools
 from collections.abc import Iterator, Mapping
 
 from skyledger.ledger.campaign import Campaign
@@ -61,11 +62,15 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
         yield f"{block_count:,} accepted block(s) are not yet at both other sites"
     else:
         for other in list_available_sites(sites):
-            if (count := reports[other].report.drain_dependencies.get(site)) is None:
+            other_report = reports[other].report
+            if other_report.drain_return_counts.get(site) != ledger.count_returns(site):
                 yield f"{other} has not yet reported its copies"
-            elif count:
+            elif count := other_report.drain_dependencies[site]:
                 yield f"{other} has yet to check or repair its copies of {count:,} block(s) or documents"
     if not sites[site].stale:
+        for source, target in itertools.permutations(list_available_sites(sites), 2):
+            if reports[source].report.routes.get(target) != "direct":
+                yield f"{source} has no direct link to {target}, and the ledger needs two connected sites"
         for other in sorted(sites.keys() - {site, *list_available_sites(sites)}):
             yield f"{other} is out of service, and the ledger needs two sites"
 

@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.protocol.leadership import PING_REGISTRY, PROBE_ROUTE
+from skyledger.protocol.leadership import PING_REGISTRY, PING_STORE, PROBE_ROUTE, PROBE_STORES, StoreProbe
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_pair, gather_results
 
@@ -23,15 +24,30 @@ class ProbeResult(NamedTuple):
 def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
     async def ping_caller(caller: Identity, node: str) -> bool | None:
         """An error is not passed on, because the caller would record it as this node's outage."""
-        if node not in cluster.list_nodes(caller.site, Role.REGISTRY):
-            raise RpcError(ErrorCode.INVALID, f"{node!r} is not a registry node of site {caller.site}")
+        if node not in cluster.list_nodes(caller.site, caller.role):
+            raise RpcError(ErrorCode.INVALID, f"{node!r} is not a {caller.role} node of site {caller.site}")
+        method = PING_STORE if caller.role is Role.STORE else PING_REGISTRY
         try:
-            await network.call(node, PING_REGISTRY, None, timeout_s=PING_TIMEOUT_S)
+            await network.call(node, method, None, timeout_s=PING_TIMEOUT_S)
         except RpcError as error:
             return _classify_error(error)
         return True
 
+    async def answer_ping(_caller: Identity, _request: None) -> None:
+        pass
+
+    async def probe_stores(_caller: Identity, probe: StoreProbe) -> bool | None:
+        """One route suffices, so a healthy site opens one connection."""
+        probe_target = partial(probe_route, network, probe.source)
+        results = [await probe_target(target) for target in probe.targets[:1]]
+        if not any(results):
+            results += await gather_results(map(probe_target, probe.targets[1:]))
+        return any(results) or (None if None in results else False)
+
     network.register_handler(PROBE_ROUTE, ping_caller)
+    if network.identity.role is Role.STORE:
+        network.register_handler(PING_STORE, answer_ping)
+        network.register_handler(PROBE_STORES, probe_stores)
 
 
 async def measure_routes(

@@ -21,6 +21,11 @@ class Fitness(Message, frozen=True):
     loop_delay_s: float  # The part of a duration that the node's own load can have caused.
 
 
+class StoreProbe(Message, frozen=True):
+    source: str  # The store that receives this request.
+    targets: list[str]  # Stores of other sites.
+
+
 class Handover(Message, frozen=True):
     group: str
     term: int
@@ -32,8 +37,19 @@ PROBE_ROUTE = Method(
     str,
     cast(type[bool | None], bool | None),
     _REGISTRY,
+    (Role.REGISTRY, Role.STORE),
+    is_cancellable=True,
+)
+# A store probes its routes to other sites' stores, and replies whether one works, if that is known.
+PROBE_STORES = Method(
+    "leadership.probe_stores",
+    StoreProbe,
+    cast(type[bool | None], bool | None),
     _REGISTRY,
     is_cancellable=True,
+)
+PING_STORE: Method[None, None] = Method(
+    "leadership.ping_store", NoneType, NoneType, remote_roles=(Role.STORE,)
 )
 PING_REGISTRY: Method[None, None] = Method(
     "leadership.ping", NoneType, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY

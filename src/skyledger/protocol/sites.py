@@ -18,7 +18,7 @@ class Capacity(Message, frozen=True):
     worker_count: int = 0
     slot_count: int = 0
     store_count: int = 0
-    can_work: bool = False  # The site has slots, and enough writable stores.
+    can_work: bool = False  # The site has slots, and enough writable stores that reach another site.
     is_known: bool = False  # False while a new leader waits for its workers.
     has_runnable_jobs: bool = False
     image_seconds: float | None = None  # Mean slot-seconds per job, once observed.
@@ -28,6 +28,9 @@ class Capacity(Message, frozen=True):
     has_silent_workers: bool = False  # `slot_count` omits many slots that timed out recently and may return.
     worker_sizes: tuple[Resources, ...] = ()  # The largest ones.
     pack_copies: int = MIN_PACK_COPIES
+    can_hand_off: bool = (
+        False  # Its stores meet the conditions of `can_work`, so finished blocks get accepted.
+    )
 
     def can_hold(self, demand: Resources) -> bool:
         return any(size.can_hold(demand) for size in self.worker_sizes)
@@ -90,7 +93,9 @@ class SiteReport(Message, frozen=True):
     degraded_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
     # By drained site: how many of its accepted blocks, and campaigns' documents, this site has not confirmed.
     drain_dependencies: dict[str, int] = msgspec.field(default_factory=dict)
+    drain_return_counts: dict[str, int] = msgspec.field(default_factory=dict)  # Identify those drains.
     ledger_age_s: float = 0.0  # Since the site last had a ledger quorum. Infinite if its leader has had none.
+    has_store_route: bool = True  # The latest probe between its stores and another site's succeeded.
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

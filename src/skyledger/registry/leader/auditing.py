@@ -58,7 +58,7 @@ class Auditor:
         self._monitor = monitor
         self._tokens = context.machine.audited_tokens
         self._change_count = int(time.time() * 1e6)  # A restore from a backup repeats terms.
-        self._drained_sites = set(context.machine.ledger.site_modes.drained)
+        self.drain_return_counts = self._identify_drains()
         self._audits: dict[str, CampaignAudit] = {}
         self._observed: dict[str, _ObservedHoldings] = {}
         # Done jobs exist at this site only, so their repair must not wait for fetches over a slow link.
@@ -195,11 +195,16 @@ class Auditor:
             changed_blocks.add(DOCUMENTS_BLOCK)
         self._schedule_blocks(audit, changed_blocks)
 
+    def _identify_drains(self) -> dict[str, int]:
+        """Return how often each drained site has returned to service, which differs between its drains."""
+        ledger = self._context.machine.ledger
+        return {site: ledger.count_returns(site) for site in ledger.site_modes.drained}
+
     def _observe_drains(self) -> None:
         """A drain needs new checks, because a file may have been deleted without a new token."""
-        previous_sites = self._drained_sites
-        self._drained_sites = set(self._context.machine.ledger.site_modes.drained)
-        for site in sorted(self._drained_sites - previous_sites - {self._context.site}):
+        previous_counts, self.drain_return_counts = self.drain_return_counts, self._identify_drains()
+        new_drains = dict(self.drain_return_counts.items() - previous_counts.items())
+        for site in sorted(new_drains.keys() - {self._context.site}):
             for audit in self._audits.values():
                 held_blocks = audit.campaign.ledger.held_blocks
                 blocks = held_blocks[site] & held_blocks[self._context.site]

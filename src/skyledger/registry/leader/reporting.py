@@ -22,6 +22,7 @@ from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
 from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.sealing import Sealer
+from skyledger.registry.leader.store_routes import StoreRouteMonitor
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.system.clock import get_time
 
@@ -36,6 +37,7 @@ class Reporter:
         link: LedgerLink,
         peers: Peers,
         monitor: StoreMonitor,
+        store_routes: StoreRouteMonitor,
         auditor: Auditor,
         replicator: BlockReplicator,
         dispatcher: Dispatcher,
@@ -49,6 +51,7 @@ class Reporter:
         self._link = link
         self._peers = peers
         self._monitor = monitor
+        self._store_routes = store_routes
         self._auditor = auditor
         self._replicator = replicator
         self._dispatcher = dispatcher
@@ -103,8 +106,10 @@ class Reporter:
             repair_block_count=self._auditor.count_pending_blocks(),
             degraded_blocks=self._auditor.serialize_degraded_blocks(),
             drain_dependencies=self._auditor.count_drain_dependencies(),
+            drain_return_counts=self._auditor.drain_return_counts,
             follower_lags=self._node_health.get_follower_lags(),
             ledger_age_s=self._link.age_s,
+            has_store_route=self._store_routes.has_route,
         )
         if campaign is None:
             return report
@@ -171,7 +176,7 @@ class Reporter:
 
     def _describe_capacity(self) -> Capacity:
         leases, scheduler = self._dispatcher.leases, self._dispatcher.scheduler
-        has_stores = self._monitor.can_store_packs()
+        has_stores = self._monitor.can_store_packs() and not self._store_routes.is_isolated
         return Capacity(
             worker_count=leases.worker_count,
             slot_count=leases.slot_count,
@@ -186,6 +191,7 @@ class Reporter:
             has_silent_workers=self._dispatcher.has_silent_workers,
             pack_copies=self._context.cluster.get_pack_copies(self._context.site),
             worker_sizes=leases.list_largest_sizes(),
+            can_hand_off=has_stores,
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:

@@ -28,6 +28,7 @@ from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.schemas import SchemaProposer
 from skyledger.registry.leader.sealing import Sealer
+from skyledger.registry.leader.store_routes import StoreRouteMonitor
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.registry.leader.tracing import RowRouter
 from skyledger.registry.leader.triage import TriageHandler
@@ -40,6 +41,7 @@ class LeaderServices:
         peers = Peers(context, link)
         replicator = BlockReplicator(context, peers)
         self.monitor = StoreMonitor(context)
+        store_routes = StoreRouteMonitor(context, link, peers)
         repairer = Repairer(context, link, peers, replicator, self.monitor)
         auditor = Auditor(context, repairer, self.monitor)
         self.dispatcher = Dispatcher(context, link, self.monitor)
@@ -56,6 +58,7 @@ class LeaderServices:
             link,
             peers,
             self.monitor,
+            store_routes,
             auditor,
             replicator,
             self.dispatcher,
@@ -81,6 +84,7 @@ class LeaderServices:
         self.dispatcher.start()
         link.start()
         peers.start()
+        store_routes.start()
         repairer.start()
         auditor.start()
         sealer.start()

@@ -64,6 +64,7 @@ class ReassignmentMachine:
         self._registry = registry
         self._site = registry.site
         self._stalled_since: float | None = None
+        self._stores_stalled_since: float | None = None  # Set only while `_stalled_since` is.
         self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
         self._oversized_since: dict[Resources, float] = {}  # By the demand that no worker fits.
         self._pending_reason = MoveReason.REBALANCE  # Of the latest `PendingReassignment`, unless drained.
@@ -103,6 +104,10 @@ class ReassignmentMachine:
             self._stalled_since = None
         elif self._stalled_since is None:
             self._stalled_since = now
+        if self._stalled_since is None or report.capacity.can_hand_off:
+            self._stores_stalled_since = None
+        elif self._stores_stalled_since is None:
+            self._stores_stalled_since = now
         is_running = report.capacity.is_known and not (is_over or is_paused)
         oversized = scheduler.list_oversized_blocks() if scheduler and is_running else []
         self._oversized_since = {demand: self._oversized_since.get(demand, now) for demand, _ in oversized}
@@ -172,12 +177,19 @@ class ReassignmentMachine:
         return balancer.plan_takeover(owner) if takes_all else balancer.plan_demand(owner)
 
     def _plan_stall_reassignment(self, campaign: SiteCampaign, reports: Reports, now: float) -> list[Move]:
-        """Give up everything if this site has long been unable to work, since nobody will fence it."""
+        """Give up what this site has long been unable to finish, since nobody will fence it."""
         if self._stalled_since is None or not any(item.capacity.can_work for item in reports.values()):
             return []
-        if now - self._stalled_since <= self._compute_stall_timeout(campaign, may_recover=True):
+        timeout_s = self._compute_stall_timeout(campaign, may_recover=True)
+        if now - self._stalled_since <= timeout_s:
             return []
-        return Balancer(campaign, reports).plan_takeover(self._site)
+        balancer = Balancer(campaign, reports)
+        if self._stores_stalled_since is not None and now - self._stores_stalled_since > timeout_s:
+            return balancer.plan_takeover(self._site)
+        movable = find_movable_blocks(campaign.ledger, self._site, balancer.list_recipients(self._site))
+        finished_states = BlockState.DONE, BlockState.SEALED  # These need no worker.
+        blocks = [block for block in movable if campaign.get_block_state(block) not in finished_states]
+        return balancer.divide_blocks(self._site, blocks)
 
     def _plan_oversized_moves(
         self, scheduler: Scheduler, reports: Reports, now: float, *, includes_started: bool
