@@ -19,8 +19,10 @@ def shorten_interval(monkeypatch):
 def test_long_running_command_applies_a_replaced_address(cluster_path):
     async def run():
         async with open_operator(cluster_path, "lyra") as client:
-            cluster_path.write_text(cluster_path.read_text().replace(":7000", ":7999"))
+            text = cluster_path.read_text().replace("[sites.lyra]", '[sites.lyra]\nallowed_pipelines = ["a"]')
+            cluster_path.write_text(text.replace(":7000", ":7999"))
             await wait_until(lambda: client.cluster.nodes["lyra-registry-0"].port == 7999)
+            assert client.cluster.sites["lyra"].allowed_pipelines == ("a",)
 
     initialize_cluster(cluster_path)
     asyncio.run(run())

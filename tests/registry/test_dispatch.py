@@ -63,6 +63,14 @@ def test_a_new_session_gets_the_jobs_of_a_lost_reply_again():
         leader.send_batch(is_first=False)
 
 
+def test_previous_front_end_is_told_to_forget_a_worker_that_has_moved():
+    leader = Leader()
+    leader.send_batch(leader.build_poll("w", 1))
+    leader.send_batch(leader.build_poll("w", 2), front_end="b")
+    (refusal,) = leader.machine.sessions.sessions["a"].take_replies()
+    assert (refusal.worker, refusal.sequence, type(refusal.reply)) == ("w", 1, str)
+
+
 def test_a_new_leader_leases_nothing_before_the_last_poll_of_the_last_front_end():
     previous = Leader()
     running = previous.send_batch(previous.build_poll("busy", 1))["busy"]

@@ -134,7 +134,7 @@ class FakeSite:
         **options: object,
     ) -> AsyncIterator[asyncio.Task[None]]:
         allowed = self.plan.pipeline.list_permissions()
-        cluster = ClusterConfig(
+        cluster = self.cluster = ClusterConfig(
             {"lyra": SiteConfig(_ADDRESSES[:3], _ADDRESSES[3:], allowed_pipelines=allowed)}
         )
         options |= {"drain": drain, "pipeline_path": self._pipeline_path}

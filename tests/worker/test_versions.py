@@ -69,6 +69,37 @@ def test_pipeline_that_is_not_allowed_is_reported_until_it_is_replaced(create_si
     run_simulation(replace_pipeline())
 
 
+def test_pipeline_loads_once_the_reloaded_cluster_file_allows_it(install_pipeline):
+    async def allow_pipeline():
+        async with site.start_worker(1, is_inline=True):
+            config = site.cluster.sites["lyra"]
+            site.cluster.sites["lyra"] = replace(config, allowed_pipelines=())
+            await asyncio.sleep(5)
+            assert "allowed_pipelines" in site.polls[-1].problem
+            site.cluster.sites["lyra"] = config
+            await asyncio.sleep(5)
+            assert site.polls[-1].problem is None
+
+    site = install_pipeline(SOURCE.format(code="old"))
+    run_simulation(allow_pipeline())
+
+
+def test_drain_is_reported_at_once(install_pipeline):
+    """Otherwise a preemption's SIGKILL may come first, and count as a lost attempt."""
+
+    async def drain_worker():
+        async with site.start_worker(1, drain := asyncio.Event(), is_inline=True):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until(lambda: site.polls and site.polls[-1].leases)
+            await asyncio.sleep(0.3)
+            drain.set()
+            await asyncio.sleep(0.01)
+            assert site.polls[-1].is_draining
+
+    site = install_pipeline(SOURCE.format(code="old"))
+    run_simulation(drain_worker())
+
+
 @pytest.mark.parametrize("block", [IMAGE_BLOCK, PATCH_BLOCK])
 def test_excluded_lease_is_recorded_without_reading_inputs(create_site, block):
     async def exclude_block():

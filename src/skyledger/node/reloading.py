@@ -1,4 +1,4 @@
-"""Applies changed addresses and link caps from the cluster file to a running process."""
+"""Applies changed addresses, link caps and `allowed_pipelines` from the cluster file to a running process."""
 
 import asyncio
 import logging
@@ -30,10 +30,10 @@ class ClusterFileWatcher:
                 if (contents := await asyncio.to_thread(self.cluster_path.read_bytes)) != applied_contents:
                     new_cluster = await asyncio.to_thread(load_cluster, self.cluster_path)
                     _update_addresses(self.cluster, new_cluster)
-                    _update_link_caps(self.cluster, new_cluster)
+                    _update_site_settings(self.cluster, new_cluster)
                 applied_contents, self.problem = contents, None
             except (OSError, InputError) as error:
-                problem = f"keeping the current addresses and link caps: {error}"
+                problem = f"keeping the current settings: {error}"
                 if problem != self.problem:
                     logger.warning("%s", problem)
                 self.problem = problem
@@ -48,8 +48,9 @@ def _update_addresses(cluster: ClusterConfig, new_cluster: ClusterConfig) -> Non
             cluster.move_node(node)
 
 
-def _update_link_caps(cluster: ClusterConfig, new_cluster: ClusterConfig) -> None:
+def _update_site_settings(cluster: ClusterConfig, new_cluster: ClusterConfig) -> None:
     for site, config in new_cluster.sites.items():
-        if config.link_mbit_s != cluster.sites[site].link_mbit_s:
-            logger.info("sites.%s.link_mbit_s is now %s", site, config.link_mbit_s or "unset")
-            cluster.sites[site] = msgspec.structs.replace(cluster.sites[site], link_mbit_s=config.link_mbit_s)
+        for key in ("link_mbit_s", "allowed_pipelines"):
+            if (value := getattr(config, key)) != getattr(cluster.sites[site], key):
+                logger.info("sites.%s.%s is now %s", site, key, value or "unset")
+                cluster.sites[site] = msgspec.structs.replace(cluster.sites[site], **{key: value})

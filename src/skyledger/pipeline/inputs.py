@@ -6,6 +6,7 @@ network and cannot fail, in a child process or on the event loop. Inputs are fre
 
 import contextlib
 import os
+import secrets
 import shutil
 import tempfile
 import threading
@@ -31,14 +32,18 @@ class InputCopies:
 
     parent_directory: ClassVar[str | None] = None  # None means TMPDIR.
 
-    def __init__(self) -> None:
+    def __init__(self, directory: str = "") -> None:
         self.error: OSError | None = None  # The reason why a file could not be created.
         self._paths: dict[tuple[InputColumn, int], Path] = {}
-        self._directory = ""  # A job may write further files beside those of `get_path`.
+        # It is named before its first use, so that the processes of a job's pool share it.
+        # A job may write further files beside those of `get_path`.
+        self._directory = (
+            directory or f"{self.parent_directory or tempfile.gettempdir()}/{secrets.token_hex(8)}"
+        )
         self._lock = threading.Lock()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return InputCopies, ()
+        return InputCopies, (self._directory if self.parent_directory else "",)
 
     def create_file(self, column: InputColumn, image: int, path: Path) -> None:
         column.lend_copy(image, path)
@@ -49,7 +54,7 @@ class InputCopies:
         try:
             with self._lock:
                 if (column, image) not in self._paths:
-                    self._directory = self._directory or tempfile.mkdtemp(dir=self.parent_directory)
+                    Path(self._directory).mkdir(0o700, exist_ok=True)
                     descriptor, path = tempfile.mkstemp(prefix="input-", dir=self._directory)
                     os.close(descriptor)
                     self.create_file(column, image, Path(path))
@@ -63,9 +68,8 @@ class InputCopies:
             (column, image), path = self._paths.popitem()
             with contextlib.suppress(OSError):  # The job may have removed it.
                 column.reclaim_copy(image, path)
-        if self._directory:
+        if os.path.lexists(self._directory):
             shutil.rmtree(self._directory, ignore_errors=True)
-            self._directory = ""
 
 
 @dataclass(frozen=True, slots=True, eq=False)

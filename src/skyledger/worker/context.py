@@ -1,5 +1,6 @@
 """What the parts of a worker share across campaigns."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,7 +25,7 @@ class WorkerContext:
     site: str
     slot_count: int
     resources: Resources
-    allowed_pipelines: tuple[AllowedPipeline, ...]
+    get_allowed_pipelines: Callable[[], tuple[AllowedPipeline, ...]]  # From the reloaded cluster file.
     pipeline_path: Path | None
     front_end: LeaderClient
     row_replicator: RowReplicator

@@ -76,7 +76,7 @@ async def run_worker(
         site=site,
         slot_count=slot_count,
         resources=resources,
-        allowed_pipelines=cluster.sites[site].allowed_pipelines,
+        get_allowed_pipelines=lambda: cluster.sites[site].allowed_pipelines,
         pipeline_path=pipeline_path,
         front_end=front_end,
         row_replicator=RowReplicator(network, cluster.list_nodes(site, Role.REGISTRY)),
@@ -120,6 +120,7 @@ class _Worker:
                 await drain.wait()
         logger.info("%s is draining", self._context.worker_id)
         self._is_draining = True
+        self._context.poller.request_poll(0.0)  # If SIGKILL comes first, the jobs lose an attempt.
         if self._runner is not None:
             self._runner.start_drain()
         while self._runner is not None and self._runner.has_leases and get_time() < self._deadline:

@@ -51,7 +51,7 @@ class VersionTracker:
         try:
             pipeline = await context.loader.load_pipeline(
                 spec,
-                context.allowed_pipelines,
+                context.get_allowed_pipelines(),
                 context.pipeline_path,
                 allows_in_worker=context.allows_in_worker,
             )

@@ -173,6 +173,8 @@ class DispatchMachine:
             return previous
         if previous is None and request.leases:
             self.sessions.lease_recovered_at = now
+        if previous and previous.session is not session and request.sequence > previous.sequence:
+            self._send_reply(previous.session, previous.name, previous.sequence, "the worker has moved")
         is_silent = poll.status in (WorkerStatus.LATE, WorkerStatus.LOST)
         if not is_silent and (previous is None or previous.late_since is not None):
             self.silent_slots.record_arrival(request.slot_count)

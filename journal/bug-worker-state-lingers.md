@@ -1,0 +1,17 @@
+# 2.21 and 3.18: stale state in workers and front ends
+
+Found by independent testers (models) of workers and of the fleet.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A worker never reread `allowed_pipelines` | It copied the list at its start | It uses the reloaded cluster file | `tests/worker/test_versions.py` |
+| Preemption used an attempt | The drain was reported only with the next heartbeat | It is polled at once | `tests/worker/test_versions.py` |
+| A process pool's input copies accumulated | Each process made a directory that the job did not know | The job names the directory before its first use | `tests/pipeline/test_input_copies.py` |
+| Front ends kept departed workers | Only a refusal deletes a record, and a move sent none | The leader refuses the old poll at the old front end | `tests/registry/test_dispatch.py` |
+
+**Cost.** One more reply for each move.
+
+**Open: a killed worker keeps its jobs** (`tests/known_bugs/fleet/killed_worker_keeps_jobs.py`). A front end sees a closed connection only through a cancelled call,
+and a worker has none open just after a lease. The transport would have to report the close itself. No attempt was made, because worse bugs came first.
+
+**Open: a killed supervisor leaves programs running** (`tests/known_bugs/known/h14_killed_supervisor_leaves_processes.py`). No process remains to kill them. No attempt was made.
