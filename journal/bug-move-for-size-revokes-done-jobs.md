@@ -30,4 +30,11 @@ If nobody acts before the timeout, those done jobs still run again. These design
 | Let another site's workers run them under the owner's epoch | It keeps every promise, but needs leases, reports and pack writes across sites, a site for each row, and a new release format |
 | Never move a started block | An unattended campaign never ends, and the only way to move the block, a fence, revokes all of the site's unaccepted jobs |
 
+Two cheaper designs were later run on the bug's script, with real processes, and neither was kept:
+
+| Design | Result |
+| --- | --- |
+| Never move a started block (the move was removed) | No job was revoked, but the campaign stopped with 37 of 92 jobs accepted. That breaks the promise that such a job moves |
+| Start a block only where `max_memory_gb` fits (emulated with `memory_gb = max_memory_gb`) | No job was revoked and the campaign completed, but the small site ran none of the 92 jobs. It would idle even if no job outgrew it, and jobs that outgrow a time limit would still move |
+
 Patch jobs that were done with a catalog schema that did not become the campaign's also still run again.
