@@ -42,3 +42,4 @@ in a wholly covered directory discards the running attempts.
 | A script whose whole name comes from data was not covered | Only code was searched for names | `submit` also searches parameters and covered text files. A worker checks the variables that the scripts mention when it loads the version, and a row's values before the command starts |
 
 A script that a shared parameter or settings file merely mentions is now covered too, so sites need it, and a change to it reruns the stage.
+Only a file's first MiB is searched, and a file over 32 KiB only if it has a script's suffix: 70 MB of tables otherwise added 15 s to each load.

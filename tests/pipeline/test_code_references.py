@@ -143,6 +143,8 @@ def test_digest_covers_exactly_the_code_that_a_stage_can_load(tmp_path, keys, so
         ('{{"steps": ["lib/*.sh", "band_r.sh"]}}', {*COMMON, "bin/band_r.sh"}),
         ("gain = 2e5  # From band_r.py", set()),
         ("\0band_r.py", set()),
+        ("step = measure", {"bin/measure", "bin/weights.py"}),
+        pytest.param("1.5 2.5\n" * 9000 + "band_r.sh", {"bin/band_r.sh"}, id="large_table"),
     ],
 )
 def test_digest_covers_the_scripts_that_settings_name(tmp_path, settings, expected):

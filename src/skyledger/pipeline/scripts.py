@@ -17,6 +17,8 @@ from skyledger.pipeline.generated_scripts import is_shell_script, mask_generated
 
 MAX_SCRIPT_BYTES = 1 << 20
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".zsh", ".ksh", ".csh", ".tcsh", ".pl", ".R", ".jl", ".awk")
+MAX_SETTINGS_LENGTH = 32 << 10
+_SCRIPT_SUFFIX = re.compile(rf"\.(?:{'|'.join(suffix[1:] for suffix in _SCRIPT_SUFFIXES)})\b")
 _INSTALLATION_MARKERS = ("pyvenv.cfg", "conda-meta")
 _WORD = re.compile(r"[\w./+@*-]{1,255}")
 _LETTER = re.compile(r"[^\W\deE]")  # A number may have an exponent.
@@ -209,10 +211,12 @@ def _match_word(word: str, directories: Collection[Path]) -> Iterator[Path]:
 
 
 def _read_settings(path: Path) -> str:
-    """Return "" for a binary file."""
+    """Return "" for a binary file, or for a large one that has no script's suffix."""
     if b"\0" in imports.read_source(path, 512):
         return ""
-    return imports.read_source(path, MAX_SCRIPT_BYTES).decode(errors="replace")
+    text = imports.read_source(path, MAX_SCRIPT_BYTES).decode(errors="replace")
+    # Splitting large tables into words would slow every load of the pipeline.
+    return text if len(text) <= MAX_SETTINGS_LENGTH or _SCRIPT_SUFFIX.search(text) else ""
 
 
 def _list_data_words(text: str) -> set[str]:
