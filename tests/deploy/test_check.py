@@ -3,6 +3,7 @@
 import datetime
 import time
 from random import Random
+from unittest import mock
 
 import msgspec
 import pytest
@@ -14,6 +15,7 @@ from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.rpc import Identity
 from skyledger.node.diagnostics import Diagnostics
 from skyledger.protocol.deployment import DESCRIBE_NODE
+from skyledger.protocol.store import PING_STORE
 from skyledger.system.clock import get_time
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.loop import run_simulation
@@ -22,13 +24,15 @@ from tests.simulation.network import SimulatedFabric
 CLUSTER = ClusterConfig({site: SiteConfig((), (f"{site}:1",)) for site in "abc"})
 
 
-def start_cluster(directory):
+def start_cluster(directory, starting_store=None):
     certificates.create_certificates(CLUSTER, directory)
     fabric = SimulatedFabric(CLUSTER, Random(0))
     for name, node in CLUSTER.nodes.items():
         network = fabric.connect(name, Identity(node.site, node.role))
         Diagnostics(name, CLUSTER, directory, network, SimulatedDisk()).register_handlers()
         network.register_handler(RESERVE_LINK, LinkArbiter(CLUSTER).reserve_link)
+        if name != starting_store:
+            network.register_handler(PING_STORE, mock.AsyncMock(return_value=None))
     network = fabric.connect("operator", Identity("a", Role.OPERATOR))
     return fabric, ClusterChecker(CLUSTER, directory, network, Random(0))
 
@@ -111,3 +115,11 @@ def test_measured_bandwidth_is_near_the_cap(tmp_path, monkeypatch):
     assert [problem.subjects for problem in report.problems] == [
         ["c-store-0>a-store-0", "c-store-0>b-store-0"]
     ]
+
+
+def test_store_that_is_still_reading_its_disk_is_named(tmp_path):
+    async def run():
+        return await start_cluster(tmp_path, "b-store-0")[1].check_cluster(0)
+
+    [problem] = run_simulation(run()).problems
+    assert (problem.subjects, problem.message) == (["b-store-0"], "the store does not serve its files yet")

@@ -1,4 +1,4 @@
-"""Checks a running deployment: two calls to each node, and a sample of the links between stores."""
+"""Checks a running deployment: a few calls to each node, and a sample of the links between stores."""
 
 import asyncio
 import functools
@@ -16,6 +16,7 @@ from skyledger.net.certificates import find_certificate_problem
 from skyledger.net.rpc import Network, RpcError
 from skyledger.net.tls import get_site_directory
 from skyledger.protocol.deployment import DESCRIBE_NODE, MEASURE_LINK, LinkMeasurement, NodeDescription
+from skyledger.protocol.store import PING_STORE
 from skyledger.system.clock import get_time
 from skyledger.system.version import compute_build_id
 
@@ -120,7 +121,16 @@ class ClusterChecker:
                 report.build_id, report.free_bytes = description.build_id, description.free_bytes or 0
                 for problem in self._find_problems(report, description):
                     self._subjects[problem].append(node.name)
+                if node.role == Role.STORE and not description.problem:
+                    await self._ping_store(node.name)
         return report
+
+    async def _ping_store(self, name: str) -> None:
+        """A store describes itself while it is still reading its disk."""
+        try:
+            await self._network.call(name, PING_STORE, None, timeout_s=NODE_TIMEOUT_S)
+        except RpcError:
+            self._subjects["the store does not serve its files yet"].append(name)
 
     async def _time_node(self, report: NodeReport, delay_s: float) -> None:
         await asyncio.sleep(delay_s)
