@@ -138,6 +138,25 @@ async def test_malformed_frame_closes_only_its_connection(harness, caplog):
 
 
 @run_on_loop
+async def test_only_a_method_with_a_large_reply_may_exceed_the_limit(harness, monkeypatch):
+    async def build_reply(_caller, _request):
+        return expected
+
+    monkeypatch.setattr(codec, "MAX_MESSAGE_BYTES", 1000)
+    monkeypatch.setattr("skyledger.net.frames.MAX_MESSAGE_BYTES", 1000)
+    client, server = await harness.start_processes("b-store-0", SERVER)
+    expected = bytes(range(256)) * 10
+    small = Method("test.small", bytes, bytes, remote_roles=ECHO.remote_roles)
+    large = Method("test.large", bytes, bytes, remote_roles=ECHO.remote_roles, has_large_reply=True)
+    for method in (small, large):
+        server.network.register_handler(method, build_reply)
+    calls = [client.start_call(SERVER, large) for _ in range(2)]
+    with expect_error(ErrorCode.INVALID, "exceeds the limit"):
+        await client.start_call(SERVER, small)
+    assert [await call for call in calls] == [expected] * 2
+
+
+@run_on_loop
 async def test_invalid_request_fails_only_its_call(harness, monkeypatch):
     monkeypatch.setattr(codec, "MAX_MESSAGE_BYTES", 1000)
     client, _ = await harness.start_processes("b-store-0", SERVER)

@@ -98,6 +98,20 @@ def test_a_busy_event_loop_causes_no_election(members, busy_indexes):
     assert {member.group.term for member in members} == {term}
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("max_busy_s", [15.0, 0.1])
+def test_a_marked_callback_causes_an_election_only_after_its_limit(members, monkeypatch, max_busy_s):
+    def run_long_callback():
+        with group.busy_marker:
+            time.sleep(STALL_S)
+
+    monkeypatch.setattr("skyledger.net.busy.MAX_BUSY_S", max_busy_s)
+    group, term = members[0].group, members[0].group.term
+    members[0].run_in_one_iteration([run_long_callback])
+    time.sleep(STALL_S + 0.2)
+    assert ({member.group.term for member in members} == {term}) == (max_busy_s > STALL_S)
+
+
 def call_functions_until(event):
     while not event.wait(0.001):
         pass

@@ -40,7 +40,7 @@ class Leader:
     def send_batch(self, *polls, front_end="a", session=1, now=0.0, is_first=True, timeout_s=TIMEOUT_S):
         """Return the leases in the replies, by worker."""
         batch = PollBatch(front_end, session, is_first, True, list(polls), timeout_s)
-        replies = self.machine.handle_batch(batch, now).take_replies()
+        replies, _ = self.machine.handle_batch(batch, now).take_replies()
         return {item.worker: item.reply.leases for item in replies if not isinstance(item.reply, str)}
 
 
@@ -67,7 +67,7 @@ def test_previous_front_end_is_told_to_forget_a_worker_that_has_moved():
     leader = Leader()
     leader.send_batch(leader.build_poll("w", 1))
     leader.send_batch(leader.build_poll("w", 2), front_end="b")
-    (refusal,) = leader.machine.sessions.sessions["a"].take_replies()
+    (refusal,), _ = leader.machine.sessions.sessions["a"].take_replies()
     assert (refusal.worker, refusal.sequence, type(refusal.reply)) == ("w", 1, str)
 
 

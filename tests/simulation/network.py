@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import enum
 import functools
+import itertools
 from collections.abc import Callable
 from random import Random
 from typing import Any, Literal
@@ -19,6 +20,7 @@ from skyledger.net.rpc import (
     CONTROL_LANE,
     FIRST_DETOUR_LANE,
     MAX_MESSAGE_BYTES,
+    SINGLE_USE_LANE,
     ErrorCode,
     Identity,
     Method,
@@ -61,7 +63,7 @@ class NetworkEvent(msgspec.Struct, frozen=True):
 
 def _encode_message(method: Method, message: object) -> bytes:
     payload = msgspec.msgpack.encode(message)
-    if len(payload) > MAX_MESSAGE_BYTES:
+    if len(payload) > MAX_MESSAGE_BYTES and not method.has_large_reply:
         raise RpcError(ErrorCode.INVALID, f"{method.name}: {len(payload)} bytes exceed {MAX_MESSAGE_BYTES=}")
     return payload
 
@@ -120,6 +122,8 @@ class SimulatedNetwork(Endpoint):
             del connection.pending_calls[future]
             if future.cancelled():
                 connection.send_cancellation(future)
+            if lane == SINGLE_USE_LANE:
+                self._fabric.close_connection(connection)
         if isinstance(outcome, RpcError):
             raise decode_error(encode_error(outcome))
         return _get_decoder(method.reply_type).decode(outcome)
@@ -243,6 +247,7 @@ class SimulatedFabric:
         self.cut_node_pairs: set[tuple[str, str]] = set()  # The sender and the receiver of packets.
         self.blocked_dials: set[tuple[str, str]] = set()  # The client and the server of connections.
         self._random = random
+        self._single_use_counter = itertools.count()
         self._connections: dict[tuple[SimulatedNetwork, str, int], Connection] = {}
 
     def connect(
@@ -323,10 +328,16 @@ class SimulatedFabric:
                 connection.close("connection reset", drop_in_flight=self._random.random() < 0.5)
 
     def open_connection(self, client: SimulatedNetwork, target: str, lane: int) -> Connection:
+        if lane == SINGLE_USE_LANE:
+            lane -= next(self._single_use_counter)
         key = (client, target, lane)
         if key not in self._connections or self._connections[key].is_closed:
             self._connections[key] = Connection(self, client, target, lane >= FIRST_DETOUR_LANE)
         return self._connections[key]
+
+    def close_connection(self, connection: Connection) -> None:
+        connection.close("the call has ended")
+        self._connections = {key: item for key, item in self._connections.items() if item is not connection}
 
     def update_connections(self) -> None:
         for key, connection in list(self._connections.items()):

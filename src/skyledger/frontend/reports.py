@@ -6,12 +6,11 @@ from typing import NamedTuple
 
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.frontend import MAX_BATCH_SIZE, RELAY_REPORTS, ReportResult
+from skyledger.protocol.frontend import MAX_BATCH_BYTES, MAX_BATCH_SIZE, RELAY_REPORTS, ReportResult
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import PROBE_LEADER, REPORT_TIMEOUT_S, ReportReply, ReportRequest
 from skyledger.system.clock import get_time
 
-MAX_BATCH_BYTES = 4 << 20
 LEADER_TIMEOUT_S = 5.0
 
 

@@ -155,7 +155,7 @@ class FrontEnd:
         self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s
         self._has_stores = response.has_stores
         self._backoff.reset_delay()
-        for relayed in filter(workers.record_reply, response.replies):
+        for relayed in filter(workers.record_reply, response.iterate_replies()):
             self._release_call(relayed.worker, relayed.reply if isinstance(relayed.reply, str) else None)
 
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.protocol.frontend import MAX_BATCH_SIZE, RelayedPoll, RelayedReply, WorkerStatus
+from skyledger.protocol.frontend import MAX_BATCH_SIZE, RelayedPoll, RelayedReply, WorkerStatus, take_batch
 from skyledger.protocol.work import MIN_HOLD_S, HeldLease, PollReply, PollRequest, compute_worker_timeout
 
 HEARTBEATS_PER_S = 250  # All workers together then cost the front end about 3% of a core.
@@ -108,10 +108,12 @@ class WorkerTable:
         self.unsent_workers = set(self.records)
 
     def take_changes(self, now: float) -> list[RelayedPoll]:
-        polls = []
-        for name in list(itertools.islice(self.changed_at, MAX_BATCH_SIZE)):
+        records = map(self.records.__getitem__, itertools.islice(self.changed_at, MAX_BATCH_SIZE))
+        polls = take_batch(
+            RelayedPoll(record.build_poll(), record.status, now - record.received_at) for record in records
+        )
+        for name in (poll.request.worker for poll in polls):
             record = self.records[name]
-            polls.append(RelayedPoll(record.build_poll(), record.status, now - record.received_at))
             record.request = record.request.remove_events()
             del self.changed_at[name]
             self.unsent_workers.discard(name)

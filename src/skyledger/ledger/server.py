@@ -40,7 +40,9 @@ class LedgerServer:
             await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
             if self._group.applied_index - snapshot_index >= ENTRIES_PER_SNAPSHOT:
                 snapshot_index = self._group.applied_index
-                await self._group.compact(snapshot_index, self._machine.take_snapshot())
+                with self._group.busy_marker:
+                    snapshot = self._machine.take_snapshot()
+                await self._group.compact(snapshot_index, snapshot)
 
     async def _propose_command(self, caller: Identity, proposal: Proposal) -> Decision:
         if proposal.site != caller.site:

@@ -23,6 +23,7 @@ class FrameKind(enum.IntEnum):
     HELLO = 8  # The sender's `Hello`, which holds for its later frames.
     CANCEL = 9  # The caller no longer waits for this call id.
     CREDIT = 10  # Asks whether the server admits a large request to the named method. The body is its size.
+    REPLY_PART = 11  # A slice of a reply to a method that `has_large_reply`. The last slice is a REPLY.
 
 
 _KINDS = {kind.value: kind for kind in FrameKind}

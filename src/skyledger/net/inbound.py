@@ -10,7 +10,7 @@ from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.net import liveness
-from skyledger.net.codec import decode_body, encode_body, encode_error
+from skyledger.net.codec import decode_body, encode_body, encode_body_parts, encode_error
 from skyledger.net.dispatch import Dispatcher, ServerCall
 from skyledger.net.frames import Frame, FrameError, FrameKind, decode_request_name
 from skyledger.net.limited_log import RateLimitedLog
@@ -175,11 +175,16 @@ class InboundConnection(FrameStream):
             respond(error)
 
     def _send_response(self, call_id: int, outcome: object) -> None:
-        self._calls.pop(call_id, None)
+        call = self._calls.pop(call_id, None)
         self._responded_at = self._loop.time()
         self._write_changed_hello()
         if isinstance(outcome, RpcError):
             self.write_frame(FrameKind.ERROR, call_id, body=encode_error(outcome))
+        elif call and call.method.has_large_reply:
+            *parts, last_part = encode_body_parts(outcome)
+            for part in parts:
+                self.write_frame(FrameKind.REPLY_PART, call_id, body=part)
+            self.write_frame(FrameKind.REPLY, call_id, body=last_part)
         else:
             self.write_frame(FrameKind.REPLY, call_id, body=encode_body(outcome))
 

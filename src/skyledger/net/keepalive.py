@@ -1,6 +1,7 @@
 """Repeats heartbeats from a second thread while the event loop is busy, but not while it is hung (R15).
 
-A busy loop finishes callbacks, however late its timers are. A hung one stays in one callback.
+A busy loop finishes callbacks, however late its timers are. A hung one stays in one callback, outside a
+`BusyMarker`.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from collections.abc import Callable, Mapping
 from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from skyledger.net.busy import BusyMarker
 from skyledger.net.rpc import Method
 
 if TYPE_CHECKING:
@@ -53,11 +55,20 @@ class LoopProbe:
         self._callback_depth = len(_list_frames(sys._getframe()))
 
 
+class ProgressProbe(NamedTuple):
+    loop_probe: LoopProbe
+    busy_marker: BusyMarker
+
+    def take_sample(self) -> object:
+        """Two samples are equal only if the loop is hung."""
+        return object() if self.busy_marker.is_busy else self.loop_probe.take_sample()
+
+
 class KeepaliveSender:
     """Runs in a `LoopThread`, with connections of its own. The probed loop replaces `table`'s values."""
 
     def __init__(
-        self, create_network: Callable[[], "TlsNetwork"], probe: LoopProbe, table: dict[str, Keepalives]
+        self, create_network: Callable[[], "TlsNetwork"], probe: ProgressProbe, table: dict[str, Keepalives]
     ) -> None:
         self._network = create_network()
         self._probe = probe

@@ -35,6 +35,7 @@ class OutboundConnection(FrameStream):
         self._call_ids = itertools.count(1)
         self._calls: dict[int, asyncio.Future[memoryview]] = {}
         self._timeouts: dict[int, asyncio.TimerHandle] = {}  # By call id.
+        self._reply_parts: dict[int, list[memoryview]] = {}  # By the id of a call with `has_large_reply`.
         self._long_polls: set[int] = set()  # The ids of calls whose reply is not due yet.
         self._handshake_ended = asyncio.Event()
         self._queue_drained = asyncio.Event()
@@ -112,6 +113,8 @@ class OutboundConnection(FrameStream):
             frame_name = encode_request_name(frame_name, min(deadline, get_deadline()) - now)
         self.write_frame(kind, call_id, frame_name, body)
         is_transfer = method is not None and method.traffic_class is not TrafficClass.CONTROL
+        if method and method.has_large_reply:
+            self._reply_parts[call_id], is_transfer = [], True
         if method and method.is_long_poll:
             # Keepalives start late, but in time to tell a busy server from a silent one.
             self._long_polls.add(call_id)
@@ -126,6 +129,7 @@ class OutboundConnection(FrameStream):
         finally:
             self._timeouts.pop(call_id).cancel()
             del self._calls[call_id]
+            self._reply_parts.pop(call_id, None)
             self._long_polls.discard(call_id)
             if reply.cancelled():
                 self.write_frame(FrameKind.CANCEL, call_id)
@@ -158,7 +162,11 @@ class OutboundConnection(FrameStream):
             reply = self._calls.get(call_id)
             if kind is FrameKind.REPLY:
                 if reply is not None and not reply.done():
-                    reply.set_result(body)
+                    parts = self._reply_parts.get(call_id)
+                    reply.set_result(memoryview(b"".join([*parts, body])) if parts else body)
+            elif kind is FrameKind.REPLY_PART:
+                if call_id in self._reply_parts:
+                    self._reply_parts[call_id].append(body)
             elif kind is FrameKind.ERROR:
                 if call_id == 0:
                     raise FrameError(f"the server rejected the connection: {decode_error(body)}")

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Generic, Protocol, TypeVar
 
 from skyledger.config.cluster import Role
+from skyledger.net.busy import BusyMarker
 from skyledger.net.expiry import ExpiryTracker
 from skyledger.net.validation import PeerValidator
 from skyledger.system.errors import SkyledgerError
@@ -22,6 +23,7 @@ MAX_MESSAGE_BYTES = 64 << 20
 CONTROL_LANE = 0
 FIRST_DETOUR_LANE = 1000  # Lanes from this one on always pass through the third site.
 FRONT_END_LANE = -1  # From a worker to the front end of a store, which is a process of its own.
+SINGLE_USE_LANE = -2  # Each call opens a connection, and closes it afterwards.
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,6 +65,7 @@ class Method(Generic[RequestT, ReplyT]):
     is_long_poll: bool = False
     is_diagnostic: bool = False  # A node answers diagnostic calls even from another cluster.
     allows_readers: bool = False  # Readers may call it wherever operators may. It must change nothing.
+    has_large_reply: bool = False  # The reply grows with the ledger, and may exceed MAX_MESSAGE_BYTES.
 
     def is_allowed(self, caller: Identity, server_site: str) -> bool:
         roles = self.local_roles if caller.site == server_site else self.remote_roles
@@ -122,6 +125,7 @@ class Network(Protocol):
     identity: Identity
     validator: PeerValidator
     expiry_tracker: ExpiryTracker
+    busy_marker: BusyMarker
     limiter: "Limiter"
     retry_budget: "RetryBudget"
     health: dict[str, "SiteHealth"]
@@ -166,7 +170,7 @@ class Network(Protocol):
     ) -> None:
         """From `delay_s` on, repeat each of `messages` to its target, until the next call for `method`.
 
-        A busy event loop does not delay them, and a hung one ends them.
+        A busy event loop does not delay them, and a hung one ends them. See also `busy_marker`.
         """
 
     def register_receiver(

@@ -17,7 +17,7 @@ from skyledger.net.codec import decode_body, encode_body
 from skyledger.net.dialer import Dialer
 from skyledger.net.endpoint import Endpoint
 from skyledger.net.inbound import InboundConnection, ServerState
-from skyledger.net.keepalive import Keepalives, KeepaliveSender, LoopProbe
+from skyledger.net.keepalive import Keepalives, KeepaliveSender, LoopProbe, ProgressProbe
 from skyledger.net.listener import FRONT_END_PROTOCOL, LISTEN_BACKLOG, HandshakeQueue, Listener
 from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
@@ -25,6 +25,7 @@ from skyledger.net.rpc import (
     CONTROL_LANE,
     FIRST_DETOUR_LANE,
     FRONT_END_LANE,
+    SINGLE_USE_LANE,
     ErrorCode,
     Identity,
     Method,
@@ -116,7 +117,24 @@ class TlsNetwork(Endpoint):
     ) -> ReplyT:
         if self._is_closed:
             raise RpcError(ErrorCode.UNREACHABLE, f"cannot call {target}: the network is closed")
-        channel = self._use_channel(target, lane)
+        if lane != SINGLE_USE_LANE:
+            return await self._call_on_channel(
+                self._use_channel(target, lane), target, method, request, timeout_s
+            )
+        channel = Channel(self._dialer, self._tasks, self._get_node(target), is_detour=False)
+        try:
+            return await self._call_on_channel(channel, target, method, request, timeout_s)
+        finally:
+            channel.close("the call has ended")
+
+    async def _call_on_channel(
+        self,
+        channel: Channel,
+        target: str,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        timeout_s: float,
+    ) -> ReplyT:
         connection = channel.connection
         if connection is None or connection.is_queue_full:
             deadline = self._loop.time() + timeout_s
@@ -152,7 +170,8 @@ class TlsNetwork(Endpoint):
     ) -> None:
         self._keepalives[method.name] = Keepalives(time.monotonic() + delay_s, method, messages)
         if not (self._keepalive_thread or self._is_closed):
-            create_sender = partial(KeepaliveSender, self._create_sender, LoopProbe(), self._keepalives)
+            probe = ProgressProbe(LoopProbe(), self.busy_marker)
+            create_sender = partial(KeepaliveSender, self._create_sender, probe, self._keepalives)
             self._keepalive_thread = LoopThread("keepalive", create_sender)
 
     def create_listener(self) -> LoopThread[Listener]:
@@ -160,7 +179,9 @@ class TlsNetwork(Endpoint):
         handshakes = HandshakeQueue(
             self._tasks, create_protocol, self._server.can_admit_worker, self._server.evict_handshakes
         )
-        return LoopThread("listener", partial(Listener, handshakes, LoopProbe()))
+        return LoopThread(
+            "listener", partial(Listener, handshakes, ProgressProbe(LoopProbe(), self.busy_marker))
+        )
 
     async def close(self) -> None:
         self._is_closed = True

@@ -237,7 +237,13 @@ GET_OUTLINE = Method(
     "campaign.outline", CampaignQuery, CampaignOutline, _OPERATOR, _OPERATOR, allows_readers=True
 )
 GET_RECORDS = Method(
-    "campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR, allows_readers=True
+    "campaign.records",
+    CampaignQuery,
+    CampaignRecords,
+    _OPERATOR,
+    _OPERATOR,
+    allows_readers=True,
+    has_large_reply=True,
 )
 LIST_CAMPAIGNS = Method("campaign.list", type(None), list[CampaignListing], _OPERATOR, allows_readers=True)
 # A linearizable read of the ledger. It returns the latest campaign's name once the site's copy is current.

@@ -179,4 +179,6 @@ def compute_heartbeat_interval(store_count: int) -> float:
 
 # Any registry node that is a voter answers READ_ROWS; only the leader answers SEND_HEARTBEAT.
 READ_ROWS = Method("registry.read_rows", RowsRequest, RowsReply, local_roles=(Role.STORE,))
-SEND_HEARTBEAT = Method("registry.heartbeat", StoreHeartbeat, RetentionUpdate, local_roles=(Role.STORE,))
+SEND_HEARTBEAT = Method(
+    "registry.heartbeat", StoreHeartbeat, RetentionUpdate, local_roles=(Role.STORE,), has_large_reply=True
+)

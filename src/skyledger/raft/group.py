@@ -62,6 +62,7 @@ class RaftGroup(Generic[ResultT]):
         self.applied_index = 0
         self.disk_failure: str | None = None
         self.name = name
+        self.busy_marker = network.busy_marker
         self._node = node
         self._state_machine = state_machine
         self._limits = limits
@@ -323,7 +324,8 @@ class RaftGroup(Generic[ResultT]):
         chunks = await self._driver.load_payloads(snapshot.chunks, snapshot.index)
         if chunks is not None:
             self.applied_index = snapshot.index
-            self._state_machine.restore(b"".join(chunks))
+            with self.busy_marker:
+                self._state_machine.restore(b"".join(chunks))
 
     async def _apply_entries(self) -> None:
         last_index = min(self._driver.core.state.commit_index, self.applied_index + APPLY_BATCH_ENTRIES)
@@ -339,7 +341,8 @@ class RaftGroup(Generic[ResultT]):
                 self._driver.notify_change()
                 await asyncio.sleep(0)
             started_at = time.monotonic()
-            self._apply_entry(entry, data)
+            with self.busy_marker:  # Every replica applies the entry, so an election would gain nothing.
+                self._apply_entry(entry, data)
             slice_s += (duration_s := time.monotonic() - started_at)
             self._mean_apply_s += (duration_s - self._mean_apply_s) / APPLY_BATCH_ENTRIES
 

@@ -15,13 +15,19 @@ from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import CheckpointBlock, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.frontier import find_frontier, select_closed_receipts, select_target
+from skyledger.registry.frontier import (
+    find_frontier,
+    select_closed_receipts,
+    select_shard_prefix,
+    select_target,
+)
 from skyledger.registry.outbound import WINDOW_S, Handoff, OutboundLink
 
 FAILURE_BACKOFF_S = 1.0
 CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove slow too.
 MAX_TARGET_AGE_S = 10.0
 NEGLIGIBLE_BORDER_RATIO = 0.05  # To the bytes that must cross a link.
+MAX_TARGET_BLOCKS = 8192  # A checkpoint is one ledger entry, of at most about twice as many blocks.
 REVIEW_INTERVAL_S = 0.4  # Between the scans of all open handoffs.
 
 
@@ -109,9 +115,24 @@ class CheckpointPlanner:
         schemas, final_schema = self.campaign.state.schemas, self.campaign.ledger.catalog_schema
         candidates = {
             block: CheckpointBlock(self._seals[block], receipt, schemas.get_digest(block, final_schema))
-            for block, receipt in select_closed_receipts(self.campaign, self._receipts).items()
+            for block, receipt in select_closed_receipts(self.campaign, self._limit_receipts()).items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
+
+    def _limit_receipts(self) -> Mapping[int, Receipt]:
+        """Of a large backlog, return the target's blocks, and image blocks that are acceptable alone."""
+        receipts, graph = self._receipts, self.campaign.graph
+        if len(receipts) <= MAX_TARGET_BLOCKS:
+            return receipts
+        images = (
+            block
+            for block, item in receipts.items()
+            if not graph.is_patch_block(block)
+            and (item.has_inputs or not self.campaign.ledger.list_unaccepted_readers(block))
+        )
+        inputs = (block for shard in self._target for block in graph.inputs[shard])
+        blocks = itertools.chain(self._target, inputs, itertools.islice(images, MAX_TARGET_BLOCKS))
+        return {block: receipts[block] for block in blocks if block in receipts}
 
     def _mark_dirty(self, blocks: Iterable[int]) -> None:
         self._dirty_blocks |= dict.fromkeys(filter(self._seals.__contains__, blocks))
@@ -169,6 +190,7 @@ class CheckpointPlanner:
                 shards = self._select_short_frontier(
                     shards, {} if campaign.exceeds_unaccepted_limit() else ranks
                 )
+            shards = select_shard_prefix(campaign, shards, MAX_TARGET_BLOCKS)
             if target := {block: seals.get(block) for block in shards}:
                 self._selected_at = now
         if not target or target.keys() != self._target.keys() or campaign.ledger.awaits_supersession:
@@ -183,7 +205,8 @@ class CheckpointPlanner:
         campaign, seals = self.campaign, self._seals
         if campaign.ledger.awaits_supersession:  # The unfinished readers will never run.
             readers = campaign.ledger.list_unaccepted_readers
-            return {block for block in seals if any(reader not in seals for reader in readers(block))}
+            frontier = {block for block in seals if any(reader not in seals for reader in readers(block))}
+            return frontier | find_frontier(campaign, target) if len(seals) > MAX_TARGET_BLOCKS else frontier
         if not target and campaign.exceeds_unaccepted_limit():
             return set(filter(campaign.count_sealed_jobs, seals))
         return find_frontier(campaign, target)

@@ -1,5 +1,6 @@
 """The entries of a site's log."""
 
+from collections.abc import Iterator
 from typing import Annotated
 
 from skyledger.ledger.view import LedgerSummary
@@ -10,6 +11,8 @@ from skyledger.protocol.ledger import LedgerDelta, Move, Receipt
 from skyledger.protocol.work import Completion, Failure
 from skyledger.registry.migrations import migrate_version_1_entry
 from skyledger.specs.stored import AddedIn
+
+MAX_DELTA_PART_BYTES = 4 << 20
 
 
 class BlockSealed(Message, frozen=True, tag="sealed"):
@@ -121,6 +124,14 @@ class TrafficRecorded(Message, frozen=True, tag="traffic"):
     stores: dict[str, StoreTraffic]  # Only those that changed.
 
 
+class LedgerDeltaPart(Message, frozen=True, tag="ledger_part"):
+    """A slice of an encoded `LedgerDelta` that is too large for one entry. The last slice applies it."""
+
+    offset: int  # 0 discards the slices of an incomplete delta.
+    total_bytes: int
+    data: bytes
+
+
 Entry = (
     Completion
     | Failure
@@ -128,6 +139,7 @@ Entry = (
     | BlockMatched
     | Receipt
     | LedgerDelta
+    | LedgerDeltaPart
     | PlanHeld
     | PendingReassignment
     | SlotsUsed
@@ -145,6 +157,16 @@ Entry = (
     | TrafficRecorded
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
+
+
+def split_delta(delta: LedgerDelta, version: int) -> Iterator[LedgerDelta | LedgerDeltaPart]:
+    """Yield the entries that apply `delta`. They must be committed in this order."""
+    data = ENTRY_CODEC.encode(delta, version)
+    if len(data) <= MAX_DELTA_PART_BYTES:
+        yield delta
+        return
+    for offset in range(0, len(data), MAX_DELTA_PART_BYTES):
+        yield LedgerDeltaPart(offset, len(data), data[offset : offset + MAX_DELTA_PART_BYTES])
 
 
 def decode_completion(data: bytes) -> Completion:

@@ -19,6 +19,18 @@ def find_frontier(campaign: SiteCampaign, shards: Collection[int]) -> set[int]:
     }
 
 
+def select_shard_prefix(campaign: SiteCampaign, shards: Iterable[int], max_block_count: int) -> list[int]:
+    """Return the first of `shards`, until they and their unaccepted inputs are `max_block_count` blocks."""
+    prefix, blocks = [], set[int]()
+    for shard in shards:
+        prefix.append(shard)
+        blocks.add(shard)
+        blocks.update(filter(campaign.seals.__contains__, campaign.graph.inputs[shard]))
+        if len(blocks) >= max_block_count:
+            break
+    return prefix
+
+
 def select_closed_receipts(campaign: SiteCampaign, receipts: Mapping[int, Receipt]) -> dict[int, Receipt]:
     """Omit the blocks that wait, directly or not, for a receipt. Checking R5 and R6 is far slower."""
     graph, selected = campaign.graph, dict(receipts)

@@ -32,6 +32,8 @@ class _Snapshot(StoredArray):
     recent_pauses: Annotated[list[SitePause], AddedIn(4)] = []
     traffic: Annotated[dict[str, entries.StoreTraffic], AddedIn(4)] = {}
 
+    delta_parts: Annotated[list[bytes], AddedIn(4)] = []
+
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
 
@@ -53,6 +55,7 @@ class RegistryMachine:
         self.store_count = 0  # Of the latest `StoresAdmitted`.
         self.store_incarnations: dict[str, int] = {}  # Of the replaced stores.
         self.traffic: dict[str, entries.StoreTraffic] = {}  # By store.
+        self._delta_parts: list[bytes] = []  # Of an incomplete `LedgerDelta`.
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
@@ -66,8 +69,10 @@ class RegistryMachine:
                 yield from progress.rows
 
     def apply(self, index: int, data: bytes) -> CompletionResult | None:
-        result = None
-        match entry := ENTRY_CODEC.decode(data):
+        result, entry = None, ENTRY_CODEC.decode(data)
+        if isinstance(entry, entries.LedgerDeltaPart):
+            entry = self._assemble_delta(entry) or entry
+        match entry:
             case Completion():
                 result = self.campaigns[entry.campaign].record_completion(
                     entry, RowsLocation(index, len(data)), enforces_exclusions=read_version(data) > 3
@@ -151,6 +156,7 @@ class RegistryMachine:
             store_incarnations=self.store_incarnations,
             storage_generation=self.storage_generation,
             no_quorum_seconds=self.no_quorum_seconds,
+            delta_parts=self._delta_parts,
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -174,6 +180,17 @@ class RegistryMachine:
         self.storage_generation = state.storage_generation
         self.store_count = state.store_count
         self.store_incarnations = state.store_incarnations
+        self._delta_parts = state.delta_parts
+
+    def _assemble_delta(self, part: entries.LedgerDeltaPart) -> Entry | None:
+        """Return the delta if `part` completes it."""
+        if part.offset == 0:
+            self._delta_parts = []
+        self._delta_parts.append(part.data)
+        if part.offset + len(part.data) < part.total_bytes:
+            return None
+        data, self._delta_parts = b"".join(self._delta_parts), []
+        return ENTRY_CODEC.decode(data)
 
     def _copy_ledger(self, delta: LedgerDelta) -> None:
         for change in delta.campaigns:

@@ -106,7 +106,8 @@ class RegistryServer:
                 self._node, machine.site, term, cluster, network, self._group, machine, stores, tasks
             )
             if context.is_current:
-                self._services = LeaderServices(context, self._ledger_replica)
+                with network.busy_marker:
+                    self._services = LeaderServices(context, self._ledger_replica)
                 await self._group.wait_for_step_down(term)
             raise _TermEndedError
 

@@ -119,7 +119,8 @@ class Dispatcher:
             await wait_for_event(has_replies, EMPTY_BATCH_HOLD_S)
             if self._held_batches.get(batch.front_end) is has_replies:
                 del self._held_batches[batch.front_end]
-        return ReplyBatch(session.take_replies(), self.get_batch_interval(), self._has_stores)
+        replies, pipeline = session.take_replies()
+        return ReplyBatch(replies, self.get_batch_interval(), self._has_stores, pipeline)
 
     def _handle_batch(self, batch: PollBatch) -> Session:
         if self._restart_at is None:  # Without a scheduler, a reply would end the workers' campaign.
@@ -134,7 +135,8 @@ class Dispatcher:
         After an exception the queue and the leases may be inconsistent, and are rebuilt as in a failover.
         """
         try:
-            yield
+            with self._context.network.busy_marker:
+                yield
             if self._machine.has_offers:
                 self._has_offers.set()
         except RpcError:

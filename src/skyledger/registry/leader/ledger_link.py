@@ -8,6 +8,7 @@ from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import PROPOSE_COMMAND, READ_SEQUENCE, Command, Decision, LedgerDelta, Proposal
+from skyledger.registry.entries import split_delta
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.system.clock import get_time, wait_for_event
 from skyledger.system.events import EventSource
@@ -96,8 +97,11 @@ class LedgerLink:
         base_sequence = self._context.machine.ledger.sequence
         if self._replica.ledger.sequence > base_sequence:
             # The first delta in a new cluster version switches the site's registry to that version (R14).
-            delta = self._replica.ledger.build_delta(base_sequence)
-            await self._context.commit_entry(delta, self._replica.cluster_version)
+            version = self._replica.cluster_version
+            with self._context.network.busy_marker:
+                entries = list(split_delta(self._replica.ledger.build_delta(base_sequence), version))
+            for entry in entries:
+                await self._context.commit_entry(entry, version)
 
     async def _wait_for_copy(self, sequence: int, timeout_s: float = COPY_TIMEOUT_S) -> bool:
         deadline = get_time() + timeout_s

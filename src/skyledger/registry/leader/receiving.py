@@ -3,8 +3,8 @@
 import asyncio
 import heapq
 import itertools
-from collections import defaultdict
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 from pyroaring import BitMap
@@ -26,7 +26,9 @@ from skyledger.system.events import EventSource
 
 MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
 SLOW_TRANSFER_S = 2.0
+SCAN_INTERVAL_S = 0.01
 MAX_SLOW_TRANSFERS = 3
+BLOCKS_PER_SCAN_STEP = 4096  # About 10 ms.
 
 
 class _Attempt(NamedTuple):
@@ -63,7 +65,8 @@ class Receiver:
         self._missing: dict[Purpose, dict[tuple[str, int], Offer]] = {purpose: {} for purpose in MAX_FETCHES}
         self._failed_inputs: dict[Offer, FailedTransfer] = {}  # A subset of the missing inputs.
         self._scanned_sequence = 0
-        self._underreplicated = defaultdict[str, BitMap](BitMap)  # By campaign, at the last scan.
+        self._underreplicated: dict[str, BitMap] = {}  # By campaign, at the last scan.
+        self._unscanned: deque[tuple[SiteCampaign, Iterator[int]]] = deque()
         self.refused_file_count = 0
 
     def start(self, reports_received: EventSource[()]) -> None:
@@ -71,9 +74,11 @@ class Receiver:
         entry_applied = self._context.watch_entries(LedgerDelta, Receipt)
         self._context.run_on_events(self._fetch_missing_blocks, entry_applied, reports_received)
 
-    def list_missing_inputs(self) -> list[FileRef]:
-        """Return the accepted blocks that this site's patch jobs wait for."""
+    def list_missing_inputs(self) -> list[FileRef] | None:
+        """Return the accepted blocks that this site's patch jobs wait for, or None during a long scan."""
         self._scan_ledger()
+        if self._unscanned:
+            return None
         return [offer.seal.manifest for offer in self._missing[Purpose.INPUT].values()]
 
     def get_failed_transfer(self, seal: Seal) -> FailedTransfer | None:
@@ -164,20 +169,39 @@ class Receiver:
                 if len(self._transfers[purpose]) >= limit:
                     break
                 self._start_transfer(self._context.get_campaign(name), offer, purpose)
+        if self._unscanned:
+            return SCAN_INTERVAL_S
         return RETRY_INTERVAL_S if any(self._missing.values()) else None
 
     def _scan_ledger(self) -> None:
+        """Queue the blocks whose class may have changed, and classify at most BLOCKS_PER_SCAN_STEP."""
         for campaign in self._context.machine.campaigns.values():
-            previous = self._underreplicated[campaign.name]
+            changed = self._list_changed_blocks(campaign)
+            previous = self._underreplicated.get(campaign.name, BitMap())
             current = self._underreplicated[campaign.name] = self._repairer.find_blocks_to_copy(campaign)
-            changed = [
-                record.block for record in campaign.ledger.list_changed_records(self._scanned_sequence)
-            ]
-            inputs = itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))
-            for block in dict.fromkeys([*changed, *inputs, *(previous ^ current)]):
-                if (record := campaign.ledger.records[block]).seal or campaign.ledger.is_abandoned:
-                    self._classify_block(campaign, record)
+            if changed or previous != current:
+                blocks = _iterate_unique_blocks(itertools.chain(changed, previous ^ current))
+                self._unscanned.append((campaign, blocks))
         self._scanned_sequence = self._context.machine.ledger.sequence
+        for _ in range(BLOCKS_PER_SCAN_STEP):
+            if not self._unscanned:
+                break
+            campaign, blocks = self._unscanned[0]
+            if (block := next(blocks, None)) is None:
+                self._unscanned.popleft()
+            elif (record := campaign.ledger.records[block]).seal or campaign.ledger.is_abandoned:
+                self._classify_block(campaign, record)
+
+    def _list_changed_blocks(self, campaign: SiteCampaign) -> list[int] | BitMap:
+        """No job of a closed campaign needs an input, so only its queued blocks can change their class."""
+        ledger = campaign.ledger
+        if ledger.is_closed:
+            keys = self._missing.values() if ledger.work_sequence > self._scanned_sequence else ()
+            return [block for name, block in itertools.chain(*keys) if name == campaign.name]
+        if campaign.name not in self._underreplicated:
+            return ledger.accepted_blocks.copy()
+        changed = [record.block for record in ledger.list_changed_records(self._scanned_sequence)]
+        return [*changed, *itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))]
 
     def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
         """Put an accepted block that this site should hold, and does not, at the end of its queue."""
@@ -192,8 +216,16 @@ class Receiver:
             offer = self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs=True)
             if failure:
                 self._failed_inputs[offer] = failure
-        elif record.block in self._underreplicated[campaign.name]:
+        elif record.block in self._underreplicated.get(campaign.name, ()):
             self._missing[Purpose.REPAIR][key] = Offer(record.seal, with_inputs=bool(readers))
+
+
+def _iterate_unique_blocks(blocks: Iterable[int]) -> Iterator[int]:
+    seen_blocks = BitMap()
+    for block in blocks:
+        if block not in seen_blocks:
+            seen_blocks.add(block)
+            yield block
 
 
 def rank_offer(offer: Offer) -> float:

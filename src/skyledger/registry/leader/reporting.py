@@ -203,5 +203,6 @@ class Reporter:
             or any(map(campaign.awaits_checkpoint, campaign.progress))
             or campaign.list_stale_schema_blocks()
             or any(map(campaign.can_match, campaign.ledger.unaccepted_blocks[campaign.site]))
-            or not set(self._receiver.list_missing_inputs()).issubset(self._replicator.lost_manifests)
+            or (missing_inputs := self._receiver.list_missing_inputs()) is None
+            or not set(missing_inputs).issubset(self._replicator.lost_manifests)
         )

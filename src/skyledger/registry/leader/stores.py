@@ -119,8 +119,10 @@ class StoreMonitor:
             self._degraded[heartbeat.store] = heartbeat
         else:
             self._degraded.pop(heartbeat.store, None)
+        with self._context.network.busy_marker:  # A restarted store gets every block of the latest campaign.
+            update = self._retention_log.get_update(heartbeat.ledger_sequence)
         update = msgspec.structs.replace(
-            self._retention_log.get_update(heartbeat.ledger_sequence),
+            update,
             may_create_marker=may_create_marker,
             admission_s=REPLACE_COPIES_AFTER_S,
             storage_generation=self._context.machine.storage_generation,

@@ -1,12 +1,15 @@
 """The front ends through which workers reach the leader, and the replies that wait for each."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.frontend import PollBatch, RelayedReply
+from skyledger.protocol.frontend import PollBatch, RelayedReply, take_batch
 from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S
+from skyledger.specs.pipeline import PipelineSpec
 
 MAX_BATCH_REPLIES = 1024
 
@@ -25,9 +28,24 @@ class Session:
     certificate_problems: tuple[str, ...] = ()
     replies: list[RelayedReply] = field(default_factory=list)
 
-    def take_replies(self) -> list[RelayedReply]:
-        replies, self.replies = self.replies[:MAX_BATCH_REPLIES], self.replies[MAX_BATCH_REPLIES:]
-        return replies
+    def take_replies(self) -> tuple[list[RelayedReply], PipelineSpec | None]:
+        """Return a batch of replies, and the pipeline that was removed from those with `has_pipeline`."""
+        pipeline = None
+
+        def iterate_replies() -> Iterator[RelayedReply]:
+            nonlocal pipeline
+            for item in self.replies[:MAX_BATCH_REPLIES]:
+                if isinstance(item.reply, str) or item.reply.pipeline is None:
+                    yield item
+                elif pipeline is None or pipeline is item.reply.pipeline:
+                    pipeline = item.reply.pipeline
+                    yield replace(item, reply=replace(item.reply, pipeline=None), has_pipeline=True)
+                else:
+                    return
+
+        replies = take_batch(iterate_replies())
+        del self.replies[: len(replies)]
+        return replies, pipeline
 
 
 class SessionTable:
