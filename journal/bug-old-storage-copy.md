@@ -28,3 +28,8 @@ A store confirms no write before its first heartbeat is answered. Without a witn
 
 - The first version adopted any copy with an empty marker, and a backup could have one. The marker must now name the recorded generation, so the statement expires by itself. The third release's procedure after a total loss needs that second step.
 - The next generation needs the committed one, so one damaged file stopped the site. Each generation now has two files, and either suffices.
+
+**Third round.** An independent tester (a model) of histories delayed a store's rename for 256 generations, so that it replaced the recorded one and stopped the site.
+A store now skips a file that has a later generation, so one delay replaces at most one of the two (`test_delayed_write_does_not_replace_a_later_generation`). That costs two reads every 4 s.
+Unique names were rejected, because a registry that is restored from a backup must still find its old generation.
+Rerunning that script showed that the hung store could get every request, which stopped the generations. The leader now prefers another store after an unanswered request (`tests/registry/test_storage_binding.py`).

@@ -3,7 +3,7 @@
 import pytest
 
 from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress
-from skyledger.store.site_storage import SiteStorage
+from skyledger.store.site_storage import GENERATION_FILE_COUNT, SiteStorage
 from skyledger.system import mounts
 from tests.store.harness import make_file
 
@@ -75,3 +75,20 @@ def test_generation_survives_one_damaged_file(tmp_path, fault, index):
         path.symlink_to(path)
     assert storage.find_generation_failure(7) is None
     assert storage.find_generation_failure(8)
+
+
+@pytest.mark.parametrize("delayed_name", ["generation-7", "generation-7.copy"])
+def test_delayed_write_does_not_replace_a_later_generation(tmp_path, monkeypatch, delayed_name):
+    address = StorageAddress(tmp_path.as_uri(), "cluster/lyra")
+    storage, slow_storage = SiteStorage(address, 0.0), SiteStorage(address, 0.0)
+    storage.create_marker("lyra-store-0", ["lyra-store-0"])
+    later_generation = 7 + GENERATION_FILE_COUNT
+
+    def write_after_delay(probe):
+        if probe.store == delayed_name:
+            storage.write_generation(GenerationChange(later_generation - 1, later_generation))
+        storage.write_probe(probe)
+
+    monkeypatch.setattr(slow_storage, "write_probe", write_after_delay)
+    slow_storage.write_generation(GenerationChange(6, 7))
+    assert storage.find_generation_failure(later_generation) is None

@@ -162,6 +162,10 @@ class SiteStorage(StoredFiles):
         if probes[0].store == _build_generation_probes(change.previous)[0].store and change.previous:
             raise OSError(errno.EEXIST, f"{probes[0].store} holds the recorded generation")
         for probe in probes:
+            # A delayed write may replace one file of a later generation, so the other must remain.
+            with suppress(OSError):  # An unreadable file is replaced.
+                if self.has_probe(Probe(probe.store, probe.nonce, probe.sequence + 1)):
+                    continue
             self.write_probe(probe)
             with suppress(OSError):  # The stores' own probes report a missing permission.
                 self.delete_old_probes(probe.store)

@@ -21,6 +21,7 @@ class StorageBinding:
         self._refused_urls: dict[str, str | None] = {}  # By store.
         self._requested_generation = 0
         self._requested_at = -math.inf
+        self._pending_store: str | None = None  # It got the latest request, and has not reported a write.
         self._is_committing = False
         context.problem_sources.append(self._describe_refusals)
 
@@ -48,9 +49,12 @@ class StorageBinding:
         if (change := status.written_change) and change.previous == generation:
             # A slow commit must not delay the reply, or the store would seem silent.
             self._context.start_task(self._commit_generation, status.url, change)
-            self._is_committing = True
-        elif get_time() >= self._requested_at + GENERATION_INTERVAL_S:
-            self._requested_at = get_time()
+            self._is_committing, self._pending_store = True, None
+            return None
+        # Heartbeats are periodic, so a store whose write hangs could otherwise get every request.
+        interval_s = GENERATION_INTERVAL_S * (2 if heartbeat.store == self._pending_store else 1)
+        if get_time() >= self._requested_at + interval_s:
+            self._requested_at, self._pending_store = get_time(), heartbeat.store
             # With the wall clock, a registry that is restored from a backup does not repeat a number.
             self._requested_generation = 1 + max(
                 generation, self._requested_generation, int(time.time() / GENERATION_INTERVAL_S)
