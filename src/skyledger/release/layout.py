@@ -87,6 +87,10 @@ def format_candidate_name(campaign: str) -> str:
     return f"{campaign}~candidate"  # No campaign's name has a tilde.
 
 
+def is_candidate_name(name: str) -> bool:
+    return name.endswith(format_candidate_name(""))
+
+
 def choose_format(version: int, document_paths: Iterable[str]) -> str:
     return (CANDIDATE_FORMATS if CANDIDATE_PATH in document_paths else FORMATS)[version]
 

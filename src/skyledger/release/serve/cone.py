@@ -202,9 +202,12 @@ class ConeSearcher:
             await run_pipelined(reads, result.batches.append)
         return result
 
-    async def read_object(self, catalog: Catalog, object_id: int) -> ConeResult:
+    async def read_object(self, catalog: Catalog, object_id: int, verbosity: int = 2) -> ConeResult:
         """Return the row of an object that the catalog has."""
-        (patch, row), projection = divmod(object_id, OBJECTS_PER_PATCH), self._select_columns(catalog, 2, ())
+        (patch, row), projection = (
+            divmod(object_id, OBJECTS_PER_PATCH),
+            self._select_columns(catalog, verbosity, ()),
+        )
         leaf, group = await _open_leaf(catalog, patch), 0
         assert leaf is not None
         row_counts = (await self._leaves.list_row_groups(leaf))[:, 2].tolist()

@@ -28,20 +28,15 @@ def compute_patch_area(table: Table) -> float:
     return math.degrees(compute_cell_side(table.settings.patch_order)) ** 2
 
 
-def choose_example_cones(table: Table, leaves: list[int]) -> list[Cone]:
-    """Return, for each leaf, a cone that has about `EXAMPLE_ROW_COUNT` rows if they are uniform."""
-    row_counts = table.leaves["row_count"][leaves].clip(1)
-    radii = 3600 * np.sqrt(
-        compute_patch_area(table) * np.minimum(EXAMPLE_ROW_COUNT / math.pi / row_counts, 1)
-    )
-    cones = np.transpose(
-        [*compute_centers(table.patches[leaves], table.settings.patch_order), radii]
-    ).tolist()
-    return [Cone(round(ra, 4), round(dec, 4), math.ceil(radius)) for ra, dec, radius in cones]
+def build_example_cone(table: Table, leaf: int, ra: float, dec: float) -> Cone:
+    """Return a cone around an object of `leaf`, with about `EXAMPLE_ROW_COUNT` rows if they are uniform."""
+    row_count = max(table.leaves["row_count"].item(leaf), 1)
+    radius = 3600 * math.sqrt(compute_patch_area(table) * min(EXAMPLE_ROW_COUNT / math.pi / row_count, 1))
+    return Cone(round(ra, 4), round(dec, 4), math.ceil(radius))
 
 
-def build_coverage_map(table: Table, search_url: str) -> Markup:
-    """`table` has at least one leaf."""
+def build_coverage_map(table: Table, search_url: str) -> list[Markup]:
+    """Return the map and its caption. `table` has at least one leaf."""
     order = table.settings.patch_order
     depth = next(
         depth
@@ -53,15 +48,18 @@ def build_coverage_map(table: Table, search_url: str) -> Markup:
     vectors = compute_unit_vectors(*quantize_angles(compute_centers(cells, order - depth)))
     projected = project_cells(cells << 2 * depth, np.full(len(cells), 1 << depth), order, vectors.sum(axis=1))
     opacities = 0.15 + 0.75 * np.sqrt(row_counts / row_counts.max())
-    cones = choose_example_cones(table, (starts + leaf_counts // 2).tolist())
+    patches = table.patches[starts + leaf_counts // 2].tolist()
+    selectors = np.where(leaf_counts < 4**depth, "polygon.partial", "polygon").tolist()
     shapes = [
         build_element(
             "a",
-            build_element("polygon", points=format_points(points), fill_opacity=f"{opacity:.2f}"),
-            href=f"{search_url}?ra={cone.ra}&dec={cone.dec}&radius={cone.radius_arcsec}",
+            build_element(selector, points=format_points(points), fill_opacity=f"{opacity:.2f}"),
+            href=f"{search_url}?patch={patch}",
             tabindex=-1,
         )
-        for points, opacity, cone in zip(projected.polygons, opacities, cones, strict=True)
+        for points, opacity, patch, selector in zip(
+            projected.polygons, opacities, patches, selectors, strict=True
+        )
     ]
     for lines, (dx, dy) in ((projected.meridians, (0, 45)), (projected.parallels, (-10, -8))):
         for line in lines:
@@ -70,4 +68,14 @@ def build_coverage_map(table: Table, search_url: str) -> Markup:
             shapes.append(build_element("text", line.label, x=round(x + dx), y=round(y + dy)))
     bounds = np.add(projected.bounds, np.multiply(_PADDING, [-1, -1, 2, 2]))
     view_box = " ".join(f"{value:.0f}" for value in bounds)
-    return build_element("svg", *shapes, viewBox=view_box, aria_label="Map of the catalog's sky coverage")
+    caption = (
+        "ICRS, with east to the left. A stronger color means more objects. Select a cell to search there."
+    )
+    if "polygon.partial" in selectors:
+        caption += (
+            f" A cell is {4**depth:,} patches. In an orange one, some are excluded, unobserved or empty."
+        )
+    return [
+        build_element("svg", *shapes, viewBox=view_box, aria_label="Map of the catalog's sky coverage"),
+        build_element("p.note", caption),
+    ]

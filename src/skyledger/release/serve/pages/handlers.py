@@ -6,13 +6,21 @@ import html
 import re
 from collections.abc import Sequence
 from typing import Any
+from urllib.parse import urlencode
 
 import msgspec
+import numpy as np
+import pyarrow as pa
 from aiohttp import hdrs, web
+from cachetools import LRUCache
 
+from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.plan.arrays import IntArray
+from skyledger.plan.search import find_cone_cells
+from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.catalog import Catalog, ReleaseFiles, iterate_public_exclusions
-from skyledger.release.serve.pages import objects
+from skyledger.release.serve.pages import coverage, objects
 from skyledger.release.serve.pages.markup import CONTENT_SECURITY_POLICY
 from skyledger.release.serve.pages.release import render_release
 from skyledger.release.serve.projection import list_default_columns
@@ -22,6 +30,8 @@ from skyledger.system.errors import InputError
 MAX_LISTED_EXCLUSIONS = 200
 MAX_LISTED_COLUMNS = 12
 MAX_SEARCH_ROWS = 10_000
+MAX_CACHED_EXCLUSION_LISTS = 100
+MIN_RADIUS = 1e-9  # In degrees. A `ConeQuery` with radius 0 requests only the columns.
 
 
 def accepts_html(request: web.Request) -> bool:
@@ -45,10 +55,14 @@ class PageHandlers:
     def __init__(self, searcher: cone.ConeSearcher, public_columns: Sequence[str]) -> None:
         self._searcher = searcher
         self._tracer = ObjectTracer(public_columns)
+        self._exclusions: LRUCache[str, list[dict[str, Any]]] = LRUCache(MAX_CACHED_EXCLUSION_LISTS)
 
     async def show_release(self, request: web.Request, catalog: Catalog, url: str) -> web.StreamResponse:
-        summary, exclusions = await catalog.files.read_summary(), await _read_first_exclusions(catalog.files)
-        page = await asyncio.to_thread(render_release, summary, catalog.collection, exclusions, url)
+        summary, exclusions = await catalog.files.read_summary(), await self._get_exclusions(catalog.files)
+        example, leaves = coverage.Cone(0, 0, 60), catalog.collection.tables[CATALOG_OUTPUT].leaves
+        if len(leaves):
+            example = await self._find_example_cone(catalog, int(leaves["row_count"].argmax()))
+        page = await asyncio.to_thread(render_release, summary, catalog.collection, exclusions, example, url)
         return await send_page(request, page)
 
     async def show_search(self, request: web.Request, catalog: Catalog) -> web.StreamResponse:
@@ -57,14 +71,28 @@ class PageHandlers:
             return cone.parse_number(name, texts, minimum, maximum, unit)
 
         try:
+            if "patch" in request.query:
+                raise web.HTTPFound(await self._build_patch_search_url(request, catalog))
             ra, dec = parse_number("ra", 0, 360), parse_number("dec", -90, 90)
             radius = parse_number("radius", 0, 3600 * cone.compute_max_radius(catalog), "arcseconds") / 3600
             names = tuple(list_default_columns(catalog.schema)[:MAX_LISTED_COLUMNS])
-            query = cone.ConeQuery(ra, dec, radius, columns=names)
+            query = cone.ConeQuery(ra, dec, max(radius, MIN_RADIUS), columns=names)
+            if "download" in request.query:
+                return await self._send_votable(request, catalog, query._replace(verbosity=3, columns=()))
+            gaps = await self._tracer.find_sky_gaps(
+                catalog.files, _find_patches_without_leaves(catalog, query)
+            )
             result = await self._searcher.search_cone(catalog, query, MAX_SEARCH_ROWS)
-            contents, status = objects.build_results(query, result.fields, _list_rows(result)), 200
+            download_url = "search?" + urlencode({**request.query, "download": "votable"})
+            results = objects.build_results(
+                query, result.fields, _list_rows(result), download_url, cone.compute_max_row_count(catalog)
+            )
+            contents, status = [*objects.build_gap_alerts(gaps), *results], 200
         except cone.TooManyRowsError:
-            message = f"More than {MAX_SEARCH_ROWS:,} objects lie within this radius. Reduce it, or use lsdb."
+            max_count = (
+                cone.compute_max_row_count(catalog) if "download" in request.query else MAX_SEARCH_ROWS
+            )
+            message = f"More than {max_count:,} objects lie within this radius. Reduce it, or use lsdb."
             contents, status = [objects.build_alert(message)], 400
         except InputError as error:
             contents, status = [objects.build_alert(str(error))], 400
@@ -73,16 +101,8 @@ class PageHandlers:
         )
 
     async def show_object(self, request: web.Request, catalog: Catalog) -> web.StreamResponse:
-        def parse_integer(name: str, default: str) -> int:
-            if (
-                not re.fullmatch("[0-9]{1,19}", text := request.query.get(name, default).strip())
-                or int(text) >> 62
-            ):
-                raise InputError(f"{name}: expected an integer from 0 to {2**62 - 1}, got {text!r}")
-            return int(text)
-
         try:
-            object_id, offset = parse_integer("id", ""), parse_integer("offset", "0")
+            object_id, offset = _parse_integer(request, "id"), _parse_integer(request, "offset", "0")
             trace = await self._tracer.trace_object(catalog.files, object_id, offset)
         except InputError as error:
             return await send_page(
@@ -94,12 +114,65 @@ class PageHandlers:
         )
         return await send_page(request, page)
 
+    async def _send_votable(
+        self, request: web.Request, catalog: Catalog, query: cone.ConeQuery
+    ) -> web.StreamResponse:
+        """Raise `InputError` for a cone that is too large. /cone would send the error as a file."""
+        headers = {hdrs.CONTENT_TYPE: "text/xml", hdrs.CONTENT_DISPOSITION: "attachment; filename=cone.xml"}
+        async with self._searcher.open_votable(catalog, query) as chunks:
+            return await responses.send_chunks(request, web.StreamResponse(headers=headers), chunks)
 
-def _list_rows(result: cone.ConeResult) -> list[objects.Row]:
-    names, rows = [field.name for field in result.fields], list[objects.Row]()
+    async def _build_patch_search_url(self, request: web.Request, catalog: Catalog) -> str:
+        patch = _parse_integer(request, "patch")
+        if (leaf := catalog.collection.tables[CATALOG_OUTPUT].find_leaf(patch)) is None:
+            raise InputError(f"patch: the catalog has no object in patch {patch}")
+        ra, dec, radius = await self._find_example_cone(catalog, leaf)
+        return "search?" + urlencode({"ra": ra, "dec": dec, "radius": radius})
+
+    async def _find_example_cone(self, catalog: Catalog, leaf: int) -> coverage.Cone:
+        """A leaf's objects may fill only a small part of its patch, so the cone is centered on one."""
+        table = catalog.collection.tables[CATALOG_OUTPUT]
+        object_id = table.patches.item(leaf) * OBJECTS_PER_PATCH + table.leaves["row_count"].item(leaf) // 2
+        (row,) = _list_rows(await self._searcher.read_object(catalog, object_id, verbosity=1))
+        return coverage.build_example_cone(table, leaf, float(row["ra"]), float(row["dec"]))
+
+    async def _get_exclusions(self, files: ReleaseFiles) -> list[dict[str, Any]]:
+        """Return the first exclusions, with the detector labels that commands accept instead of numbers."""
+        if (exclusions := self._exclusions.get(files.root_digest)) is None:
+            exclusions = await _read_first_exclusions(files)
+            if images := [item for item in exclusions if "detector" in item]:
+                labels = (await self._tracer.get_plan(files)).camera.labels_by_number
+                for image in images:
+                    image["detector"] = labels[image["detector"]]
+            self._exclusions[files.root_digest] = exclusions
+        return exclusions
+
+
+def _parse_integer(request: web.Request, name: str, default: str = "") -> int:
+    if not re.fullmatch("[0-9]{1,19}", text := request.query.get(name, default).strip()) or int(text) >> 62:
+        raise InputError(f"{name}: expected an integer from 0 to {2**62 - 1}, got {text!r}")
+    return int(text)
+
+
+def _find_patches_without_leaves(catalog: Catalog, query: cone.ConeQuery) -> IntArray:
+    table = catalog.collection.tables[CATALOG_OUTPUT]
+    patches = find_cone_cells(query.ra, query.dec, query.radius, catalog.order)
+    return patches.compress(
+        table.patches.searchsorted(patches) == table.patches.searchsorted(patches, "right")
+    )
+
+
+def _list_rows(result: cone.ConeResult) -> list[dict[str, str]]:
+    names, rows = [field.name for field in result.fields], list[dict[str, str]]()
     for blocks in result.batches:
         cells = iter(map(html.unescape, votable.format_cells(blocks).to_pylist()))
         rows += (dict(zip(names, cells, strict=False)) for _ in range(blocks[0].row_count))
+    for field in result.fields:
+        value_type = field.type.value_type if pa.types.is_list(field.type) else field.type
+        if value_type in (pa.float16(), pa.float32()) and field.name not in votable.REQUIRED_FIELDS:
+            number_type = np.float16 if value_type == pa.float16() else np.float32
+            for row in rows:  # A VOTable cell has the digits of a float64.
+                row[field.name] = " ".join(str(number_type(text)) for text in row[field.name].split())
     return rows
 
 

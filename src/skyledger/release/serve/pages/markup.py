@@ -6,6 +6,9 @@ import html
 from collections.abc import Iterable, Sequence
 from importlib import resources
 
+from skyledger.release.candidate import NOTICE
+from skyledger.release.layout import is_candidate_name
+
 
 class Markup(str):
     __slots__ = ()
@@ -70,7 +73,13 @@ def build_form(action: str, button: str, fields: Iterable[tuple[str, str, object
         build_element("label", label, build_element("input", name=name, value=value, required=""))
         for label, name, value in fields
     )
-    return build_element("form", *labels, build_element("button", button), action=action)
+    return build_element("form", *labels, build_element("button", button), action=action, autocomplete="off")
+
+
+def build_candidate_notices(*names: str) -> list[Markup]:
+    """`names` are values of `ReleaseSummary.public_name`."""
+    has_candidate = any(map(is_candidate_name, names))
+    return [build_element("p", build_element("strong", NOTICE))] if has_candidate else []
 
 
 def build_document(title: str, parents: Sequence[Markup], *children: object) -> str:

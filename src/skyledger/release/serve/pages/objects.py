@@ -1,7 +1,7 @@
 """The results of a search around a position, and one object with its exposures."""
 
 from collections.abc import Mapping, Sequence
-from urllib.parse import urlencode
+from pathlib import PurePosixPath
 
 import pyarrow as pa
 
@@ -10,6 +10,7 @@ from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.serve.cone import ConeQuery
 from skyledger.release.serve.pages.markup import (
     Markup,
+    build_candidate_notices,
     build_definitions,
     build_document,
     build_element,
@@ -18,10 +19,12 @@ from skyledger.release.serve.pages.markup import (
     build_section,
     build_table,
 )
+from skyledger.release.serve.tracing import SkyGaps
 from skyledger.release.trace.model import Trace
 from skyledger.tables.arrow import get_column_metadata
 
 MAX_LISTED_OBJECTS = 200
+MAX_LISTED_EXCLUDED_PATCHES = 5
 
 Row = Mapping[str, str]  # Text by column name.
 
@@ -33,20 +36,43 @@ def build_search_form(action: str, ra: object, dec: object, radius_arcsec: objec
 
 def render_search(campaign: str, parameters: Mapping[str, str], *contents: Markup) -> str:
     form = build_search_form("search", *(parameters.get(name, "") for name in ("ra", "dec", "radius")))
-    return build_document("Search", _list_parents(campaign), form, *contents)
+    return _render_page("Search", campaign, form, *contents)
 
 
 def render_missing_object(campaign: str, message: str) -> str:
-    return build_document("Object not found", _list_parents(campaign), build_alert(message))
+    return _render_page("Object not found", campaign, build_alert(message))
 
 
 def build_alert(message: str) -> Markup:
     return build_element("p.alert", message, role="alert")
 
 
-def build_results(query: ConeQuery, fields: Sequence[pa.Field], rows: Sequence[Row]) -> list[Markup]:
+def build_gap_alerts(gaps: SkyGaps) -> list[Markup]:
+    """The patches of a cone include a few that nearly overlap it."""
+    examples = [f"patch {patch}: {reason}" for patch, reason in gaps.exclusion_reasons.items()]
+    if len(examples) > MAX_LISTED_EXCLUDED_PATCHES:
+        examples[MAX_LISTED_EXCLUDED_PATCHES:] = ["..."]
+    causes = [
+        (len(gaps.exclusion_reasons), f"were excluded ({'; '.join(examples)})"),
+        (gaps.missing_count, "are missing from this candidate"),
+        (gaps.unobserved_count, "are outside the survey"),
+    ]
+    return [
+        build_alert(f"{count:,} sky patch(es) in or next to this cone have no objects because they {cause}.")
+        for count, cause in causes
+        if count
+    ]
+
+
+def build_results(
+    query: ConeQuery,
+    fields: Sequence[pa.Field],
+    rows: Sequence[Row],
+    download_url: str,
+    max_download_rows: int,
+) -> list[Markup]:
     if not rows:
-        return [build_element("p", "No object lies within this radius.")]
+        return [build_element("p", "The catalog has no object within this radius.")]
     ra, dec = ([float(row[name]) for row in rows] for name in ("ra", "dec"))
     separations = 3600 * compute_separations(ra, dec, query.ra, query.dec)
     others = [field for field in fields if field.name != "object_id"]
@@ -58,12 +84,12 @@ def build_results(query: ConeQuery, fields: Sequence[pa.Field], rows: Sequence[R
         )
         for index in separations.argsort(kind="stable")[:MAX_LISTED_OBJECTS].tolist()
     ]
-    url = "cone?" + urlencode({"RA": query.ra, "DEC": query.dec, "SR": query.radius})
+    download: str = build_link("Download all columns as a VOTable", download_url)
+    if len(rows) > max_download_rows:
+        download = f"A download may have {max_download_rows:,} objects. Reduce the radius, or use lsdb."
     text = f"Showing the nearest {len(cells):,} of {len(rows):,} objects. "
     return [
-        build_element(
-            "p", text, build_element("a", "Download all columns as a VOTable", href=url, download="cone.xml")
-        ),
+        build_element("p", text, download),
         build_table(["object_id", "Distance (arcsec)", *map(_format_label, others)], cells),
     ]
 
@@ -80,7 +106,10 @@ def render_object(
     }
     for name in settings.output_suffixes:
         label = f"Download, {result['outputs'][name]['size']:,} B"
-        definitions[name] = build_link(label, settings.format_output_path(name, patch))
+        path = settings.format_output_path(name, patch)
+        definitions[name] = build_element(
+            "a", label, href=path, download=f"{name}-{PurePosixPath(path).name}"
+        )
     names = list(dict.fromkeys(name for image in trace.images for name in image.exposure))
     images = [
         (
@@ -99,10 +128,10 @@ def render_object(
     links = [build_link("First images", f"object?id={trace.object_id}")] * bool(offset)
     if trace.next_offset is not None:
         links.append(build_link("Next images", f"object?id={trace.object_id}&offset={trace.next_offset}"))
-    caption = "The detector images that overlap the object's patch."
-    return build_document(
+    caption = "The detector images that overlap the object's patch or its input margin."
+    return _render_page(
         f"Object {trace.object_id}",
-        _list_parents(trace.campaign),
+        trace.campaign,
         build_table(["Column", "Value"], ((_format_label(field), row[field.name]) for field in fields)),
         build_section("Patch job", build_definitions(definitions.items())),
         build_section(
@@ -114,8 +143,9 @@ def render_object(
     )
 
 
-def _list_parents(campaign: str) -> list[Markup]:
-    return [build_link("All releases", "../"), build_link(campaign, f"../{campaign}")]
+def _render_page(title: str, campaign: str, *children: Markup) -> str:
+    parents = [build_link("All releases", "../"), build_link(campaign, f"../{campaign}")]
+    return build_document(title, parents, *build_candidate_notices(campaign), *children)
 
 
 def _format_label(field: pa.Field) -> str:

@@ -6,13 +6,13 @@ from typing import Any
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.table_leaves import is_dependent_table
 from skyledger.release import hats
-from skyledger.release.candidate import NOTICE
 from skyledger.release.collection.model import Collection, Table
-from skyledger.release.layout import EXCLUSIONS_PATH, ReleaseSummary
+from skyledger.release.layout import EXCLUSIONS_PATH, ReleaseSummary, is_candidate_name
 from skyledger.release.serve.catalog import ReleaseFiles
 from skyledger.release.serve.pages import coverage
 from skyledger.release.serve.pages.markup import (
     Markup,
+    build_candidate_notices,
     build_code,
     build_definitions,
     build_document,
@@ -27,13 +27,19 @@ from skyledger.tables.arrow import get_column_metadata
 
 
 def render_index(releases: Iterable[ReleaseFiles]) -> str:
-    rows = [(build_link(item.campaign, f"./{item.campaign}"), item.root_digest[:16]) for item in releases]
-    listing = build_table(["Release", "Root digest"], rows) if rows else "No release is published yet."
-    return build_document("Sky survey releases", [], listing)
+    digests = {item.campaign: item.root_digest[:16] for item in releases}
+    rows = [(build_link(name, f"./{name}"), digest) for name, digest in digests.items()]
+    kind = "Candidate" if any(map(is_candidate_name, digests)) else "Release"  # A candidate is served alone.
+    listing = build_table([kind, "Root digest"], rows) if rows else "No release is published yet."
+    return build_document(f"Sky survey {kind.lower()}s", [], *build_candidate_notices(*digests), listing)
 
 
 def render_release(
-    summary: ReleaseSummary, collection: Collection, exclusions: Sequence[dict[str, Any]], url: str
+    summary: ReleaseSummary,
+    collection: Collection,
+    exclusions: Sequence[dict[str, Any]],
+    cone: coverage.Cone,
+    url: str,
 ) -> str:
     """Render the page at `url`. `exclusions` are the first lines of exclusions.jsonl."""
     catalog, prefix = collection.tables[CATALOG_OUTPUT], f"./{summary.public_name}"
@@ -41,22 +47,18 @@ def render_release(
     counts = {
         "Objects": f"{summary.catalog_row_count:,}",
         "Area with objects": f"{area:,.{2 if area < 100 else 0}f} deg²",
-        "Exposures": f"{summary.exposure_count:,}",
+        "Exposures in the campaign" if summary.is_candidate else "Exposures": f"{summary.exposure_count:,}",
         "Detector images": f"{summary.image_job_count:,}",
         "Sky patches": f"{summary.patch_job_count:,}",
         "Excluded jobs": f"{summary.excluded_job_count:,}",
     }
-    cone, sky_map = coverage.Cone(0, 0, 60), [build_element("p", "The catalog has no rows.")]
+    sky_map = [build_element("p", "The catalog has no rows.")]
     if len(catalog.leaves):
-        (cone,) = coverage.choose_example_cones(catalog, [int(catalog.leaves["row_count"].argmax())])
-        caption = (
-            "ICRS, with east to the left. A stronger color means more objects. Select a cell to search there."
-        )
-        sky_map = [coverage.build_coverage_map(catalog, f"{prefix}/search"), build_element("p.note", caption)]
+        sky_map = coverage.build_coverage_map(catalog, f"{prefix}/search")
     return build_document(
         f"{'Candidate' if summary.is_candidate else 'Release'} {summary.campaign}",
         [build_link("All releases", "./")],
-        *([build_element("p", build_element("strong", NOTICE))] if summary.is_candidate else []),
+        *build_candidate_notices(summary.public_name),
         build_element("p", "A sky survey catalog, in which every object can be traced to its exposures."),
         build_definitions(counts.items()),
         build_element(
@@ -115,7 +117,13 @@ def _describe_table(table: Table, summary: ReleaseSummary) -> Markup:
         build_element(
             "summary", build_element("b", table.name), f": {row_count:,} rows, {len(rows):,} columns"
         ),
-        build_element("input", type="search", placeholder="Filter columns", aria_label="Filter columns"),
+        build_element(
+            "input",
+            type="search",
+            placeholder="Filter columns",
+            aria_label="Filter columns",
+            autocomplete="off",
+        ),
         build_table(["Column", "Description", "Unit", "Type", "UCD"], rows),
         **({"open": ""} if table.name == CATALOG_OUTPUT else {}),
     )
