@@ -36,7 +36,11 @@ def snapshots():
         lyra = create_poller(cluster, "lyra")
         task, take_snapshot = asyncio.create_task(lyra.run()), partial(record_snapshot, cluster)
         await submit_plan(cluster, "dr1", build_variant_plan(cluster))
-        await take_snapshot("no workers", lyra, lambda view: len(view.problems) == 3 and lyra.sky_map)
+        await take_snapshot(
+            "no workers",
+            lyra,
+            lambda view: [item.kind for item in view.problems] == ["no_workers"] * 3 and lyra.sky_map,
+        )
         for site in SITES:
             cluster.add_worker(site, 4)
         await take_snapshot("blocked", lyra, lambda view: view.status.state == "blocked" and view.failures)
@@ -46,23 +50,35 @@ def snapshots():
         exclusion = control.ExcludeJobs([control.JobSet(0, BitMap([0]).serialize())])
         await cluster.operators["lyra"].commit_action("dr2", exclusion, "satellite trail")
         await take_snapshot(
-            "successor", lyra, lambda view: view.status.remaining_s and lyra.sky_map.campaign == "dr2"
+            "successor",
+            lyra,
+            lambda view: view.status.remaining_s and lyra.sky_map and lyra.sky_map.campaign == "dr2",
         )
         await cluster.finish_campaign()
         await take_snapshot("published", lyra, lambda view: view.status.release)
+        await submit_plan(cluster, "dr3", build_variant_plan(cluster, patch_code="c"))
+        await cluster.wait_until(lambda: lyra.sky_map and lyra.sky_map.campaign == "dr3", "dr3 has a map")
+        await cluster.operators["lyra"].commit_action("dr3", control.Cancel(), "wrong pipeline")
+        await take_snapshot("cancelled", lyra, lambda view: view.status.state == "cancelled")
         task.cancel()
 
     async def run_outage(cluster):
         lyra, northmoor = (create_poller(cluster, site) for site in ("lyra", "northmoor"))
         tasks = [asyncio.create_task(poller.run()) for poller in (lyra, northmoor)]
         take_snapshot = partial(record_snapshot, cluster)
-        await take_snapshot("idle", lyra, lambda view: not view.status.stale)
+        # Problems from the nodes' start may outlast the first ledger quorum.
+        await take_snapshot("idle", lyra, lambda view: not view.status.stale and not view.problems)
         await start_campaign(cluster, done_job_count=24)
         cluster.isolate_site("northmoor")
         await take_snapshot(
             "stale",
             lyra,
-            lambda view: not view.status.stale and view.status.sites["northmoor"].stale and lyra.sky_map,
+            lambda view: (
+                not view.status.stale
+                and view.status.sites["northmoor"].stale
+                and lyra.sky_map
+                and sum(link.route == "down" for link in view.links) == 4
+            ),
         )
         await take_snapshot(
             "cut off", northmoor, lambda view: view.status.stale and view.status.sites["lyra"].stale

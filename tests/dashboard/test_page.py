@@ -1,5 +1,7 @@
 """The page in headless Chromium, showing the views of a simulated outage."""
 
+import contextlib
+import copy
 import re
 import shutil
 from types import SimpleNamespace
@@ -46,9 +48,7 @@ def check_fenced_page(page):
     expect(page.locator("#sites .site-2.stale")).to_contain_text("fenced")
     expect(page.locator("#moves")).to_contain_text("fence")
     expect(page.locator("#stale-shards")).to_be_hidden()
-    expect(page.locator("#checklist tr", has_text="No critical problems").locator(".warning")).to_have_text(
-        "no"
-    )
+    expect(page.locator("#checklist tr", has_text="No problem blocks").locator(".warning")).to_have_text("no")
     expect(page.locator("#failures")).to_contain_text(FAILURE_CAUSE)
     expect(page.locator("img")).to_have_count(0)
 
@@ -63,6 +63,7 @@ def check_leaderless_page(page):
     expect(page.locator("#alerts")).to_contain_text("The figures below are from")
     expect(page.locator("main")).to_have_class("outdated")
     expect(page.locator("#registry .error")).to_have_count(2)
+    expect(page.locator("#state")).to_have_text("state unknown")
 
 
 def check_page_without_workers(page):
@@ -88,6 +89,24 @@ def check_published_page(page):
     expect(page.locator("#checklist")).to_contain_text(re.compile(r"[0-9a-f]{64}"))
 
 
+def check_cancelled_page(page):
+    expect(page.locator("#summary")).to_contain_text("unaccepted results discarded")
+    expect(page.locator("#summary")).not_to_contain_text("jobs left")
+    expect(page.locator("#legend .state-0")).to_have_text("waiting: 0")
+    expect(page.locator("#shards .state-6").first).to_be_visible()
+
+
+@contextlib.contextmanager
+def open_snapshot(page, snapshot):
+    """Yield the served view, which the caller may change."""
+    poller = SimpleNamespace(view=copy.deepcopy(snapshot.view), sky_map=snapshot.sky_map)
+    with serve_in_thread(
+        open_http_server(build_application(poller), *create_listeners("127.0.0.1", 0, 1))
+    ) as url:
+        page.goto(url)
+        yield poller.view
+
+
 def list_clipped_elements(page):
     return page.locator("html, h2 + div, dl, section").evaluate_all(
         "items => items.filter(item => item.scrollWidth > item.clientWidth).map(item => item.outerHTML)"
@@ -107,6 +126,7 @@ def test_page_follows_the_cluster_without_a_reload_at_phone_width(page, snapshot
         "blocked": check_blocked_page,
         "successor": check_successor_page,
         "published": check_published_page,
+        "cancelled": check_cancelled_page,
     }
     poller, errors, urls = SimpleNamespace(**vars(snapshots["idle"])), [], []
     page.on("pageerror", lambda error: errors.append(error))
@@ -123,4 +143,29 @@ def test_page_follows_the_cluster_without_a_reload_at_phone_width(page, snapshot
         assert "skyledger_registry_up 1" in page.request.get(f"{base_url}metrics").text()
         assert errors == []
         assert all(url.startswith(base_url) for url in urls)
-    expect(page.locator("#alerts")).to_contain_text("This page is outdated")
+    expect(page.locator("#alerts")).to_have_text(
+        "This page is outdated: the dashboard process does not answer."
+    )
+    expect(page.locator("#state")).to_have_text("state unknown")
+    expect(page.locator("#registry")).to_be_empty()
+
+
+@pytest.mark.slow
+def test_blocked_campaign_keeps_its_warning_and_a_selected_remedy_while_a_site_is_silent(page, snapshots):
+    with open_snapshot(page, snapshots["blocked"]) as view:
+        page.locator("#alerts .remedy").first.select_text()
+        assert (remedy := page.evaluate("String(getSelection())"))
+        view.status.state, view.status.sites["northmoor"].stale = "running", True
+        expect(page.locator("#alerts")).to_contain_text("northmoor has been silent")
+        assert page.evaluate("String(getSelection())") == remedy
+        expect(page.locator("#state .error").first).to_have_text("needs action")
+
+
+@pytest.mark.slow
+def test_page_drops_retried_failures_and_marks_a_site_without_stores(page, snapshots):
+    with open_snapshot(page, snapshots["blocked"]) as view:
+        expect(page.locator("#failures pre")).to_be_visible()
+        for site in view.status.sites.values():
+            site.failed_job_count, site.store_count, site.has_enough_stores = 0, 0, False
+        expect(page.locator("#failures")).to_have_text("0 job(s) have exhausted their attempts.")
+        expect(page.locator("#sites .badge")).to_have_text(["no stores"] * 3)

@@ -11,6 +11,7 @@ from skyledger.dashboard.rates import MAX_SAMPLES, RateHistory
 from skyledger.dashboard.skymap import build_sky_map
 from skyledger.plan.builder import _compute_shard_centers
 from skyledger.plan.graph import BlockGraph
+from skyledger.plan.healpix import compute_cells
 from skyledger.plan.search import find_cone_cells
 from skyledger.plan.shards import Shards
 
@@ -47,6 +48,24 @@ def test_map_has_east_left_and_north_up():
     (ra, dec), (x, y) = np.transpose(sky_map.centers), parse_polygons("".join(sky_map.outlines))
     assert x[:, ra.argmax()].mean() < x[:, ra.argmin()].mean()
     assert y[:, dec.argmax()].mean() < y[:, dec.argmin()].mean()
+
+
+def test_shard_position_is_in_an_observed_patch():
+    patches = find_cone_cells(150, 2, 3, 6)
+    cells = compute_cells(*np.transpose(build_patch_map(patches, 6, 1).centers), 6)
+    assert np.isin(cells, patches).all()
+    assert (cells >> 10).tolist() == np.unique(patches >> 10).tolist()
+
+
+def test_rate_falls_to_zero_soon_after_a_long_run():
+    history = RateHistory()
+    for second in range(20_040):
+        history.record_counts(second, {"lyra": 100 * min(second, 20_000)})
+    assert history.compute_recent_rate("lyra") == 0
+
+
+def test_cancelled_campaign_has_no_remaining_jobs(snapshots):
+    assert snapshots["cancelled"].view.status.remaining_job_counts == {"image": 0, "patch": 0}
 
 
 def test_rates_ignore_a_fence_and_the_return_of_a_stale_site():

@@ -44,6 +44,26 @@ def test_remaining_time_is_within_a_fifth_until_the_last_jobs(shard_count, utili
             assert remaining_s == pytest.approx(finish_s - now, rel=0.2)
 
 
+@pytest.mark.parametrize(("link_bytes_per_s", "has_estimate"), [(1000, True), (500, False)])
+def test_estimate_needs_a_link_that_keeps_up_with_the_jobs(link_bytes_per_s, has_estimate):
+    status, estimator = build_running_status(), FinishEstimator()
+    status.total_job_count = 30_000
+    for now in range(0, 10_000, 20):
+        status.done_job_count = 3 * now // 2
+        status.remaining_job_counts = {"image": status.total_job_count - status.done_job_count}
+        backlog_bytes = 5000 + (1000 - link_bytes_per_s) * now
+        counters = {"published_bytes": link_bytes_per_s * now, "backlog_bytes": backlog_bytes}
+        status.sites[LYRA].inbound_links = {SITES[1]: counters}
+        remaining_s = estimator.update_estimate(status, dict.fromkeys(SITES, CAPACITY), now)
+    assert remaining_s == (pytest.approx(10_000, rel=0.2) if has_estimate else None)
+
+
+def test_estimate_is_absent_once_no_job_ends():
+    status, estimator = build_running_status(), FinishEstimator()
+    assert estimator.update_estimate(status, dict.fromkeys(SITES, CAPACITY), 0)
+    assert estimator.update_estimate(status, dict.fromkeys(SITES, CAPACITY), 1000) is None
+
+
 @pytest.mark.parametrize(
     ("capacity", "problems"),
     [

@@ -59,3 +59,10 @@ def test_escaped_secret_is_redacted(monkeypatch, encode_value, separator):
     assert "[redacted]" in cause
     assert SECRET[:7] not in cause
     assert SECRET[7:] not in cause
+
+
+def test_truncated_traceback_is_marked_and_keeps_its_end():
+    _, details = format_failure("cause\n" + "frame\n" * 1000 + "last").split("\n", 1)
+    assert details.startswith("[truncated] ")
+    assert details.endswith("last")
+    assert format_failure("cause\nframe") == "cause\nframe"

@@ -167,7 +167,10 @@ def _format_percentage(count: int, total_count: int) -> str:
 
 def describe_site_state(site: SiteStatus) -> str:
     contact = f"stale {site.age_s:.0f} s" if site.stale else "live"
-    return ", ".join(filter(None, (site.drain, "fenced" * site.fenced, "paused" * site.paused, contact)))
+    stores = "too few stores" * (not site.stale and not site.has_enough_stores)
+    return ", ".join(
+        filter(None, (site.drain, "fenced" * site.fenced, "paused" * site.paused, stores, contact))
+    )
 
 
 def _print_transfers(

@@ -3,9 +3,8 @@
 import msgspec
 
 from skyledger.ledger.campaign import Campaign
-from skyledger.ledger.replicas import REQUIRED_SITES, Reports, find_underreplicated_blocks
+from skyledger.ledger.replicas import Reports, find_unavailable_blocks
 from skyledger.protocol.operator import Status
-from skyledger.protocol.problems import Severity
 
 
 class Check(msgspec.Struct):
@@ -24,15 +23,17 @@ def build_checklist(status: Status, campaign: Campaign, reports: Reports) -> lis
     def check_count(title: str, count: int, unit: str) -> Check:
         return Check(title, count == 0, f"{count:,} {unit}" if count else "")
 
-    sites = [name for name, site in status.sites.items() if site.store_count and not site.stale]
-    short_blocks = find_underreplicated_blocks(campaign, status.sites.keys() - sites, reports)
-    critical_count = sum(problem.severity == Severity.CRITICAL for problem in status.problem_details)
+    sites = status.list_writable_sites()
+    # Publication copies a block that only one site has.
+    unreadable_sites = [name for name, site in status.sites.items() if site.stale or not site.store_count]
+    unavailable_blocks = find_unavailable_blocks(campaign, unreadable_sites, reports)
+    blocking_count = sum(problem.is_blocking for problem in status.problem_details)
     return [
         check_count("Every job is done", status.total_job_count - status.done_job_count, "left"),
         check_count("Every job is accepted", status.total_job_count - status.accepted_job_count, "left"),
-        check_count("No critical problems", critical_count, "problem(s)"),
+        check_count("No problem blocks the release", blocking_count, "problem(s)"),
         Check("The ledger has a quorum", not status.stale),
-        Check("Two sites have reachable stores", len(sites) >= REQUIRED_SITES, ", ".join(sites)),
-        check_count("Every accepted block is at two of them", len(short_blocks), "are not"),
+        Check("This site and another have enough stores", status.can_store_release(), ", ".join(sites)),
+        check_count("Every accepted block is at a reachable site", len(unavailable_blocks), "are not"),
         Check("Every file is intact", None, "run `skyledger release check`"),
     ]

@@ -5,9 +5,8 @@ from collections import deque
 
 import msgspec
 
+from skyledger.dashboard.rates import RATE_WINDOW_S
 from skyledger.protocol.operator import Route, Status
-
-RATE_WINDOW_S = 30.0  # Transfers come in bursts.
 
 
 class Link(msgspec.Struct):

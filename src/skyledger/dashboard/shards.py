@@ -16,6 +16,7 @@ class ShardState(enum.IntEnum):
     DONE = 3  # All jobs are done, according to the owner's last report.
     ACCEPTED = 4
     BLOCKED = 5  # One of its jobs, or of the image jobs that it reads, is exhausted.
+    CANCELLED = 6
 
 
 class ShardStates(msgspec.Struct):
@@ -51,6 +52,8 @@ def classify_shards(campaign: Campaign, reports: Mapping[str, AgedReport]) -> Sh
     for shard in range(graph.shard_count):
         counts = sum(map(remaining_counts.__getitem__, graph.inputs[shard])), remaining_counts[shard]
         result.owners.append(sites.index(records[shard].owner))
-        result.states.append(classify_shard(shard, *counts))
-        result.remaining_job_counts.append(counts)
+        result.states.append(
+            ShardState.CANCELLED if campaign.is_cancelled else classify_shard(shard, *counts)
+        )
+        result.remaining_job_counts.append((0, 0) if campaign.is_cancelled else counts)
     return result

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from skyledger.plan.arrays import IntArray
-from skyledger.plan.images import convert_to_ra_dec
+from skyledger.plan.healpix import compute_centers
 from skyledger.plan.map_projection import GridLine, format_points, project_cells
 from skyledger.plan.plan import Plan
 
@@ -15,7 +15,9 @@ class SkyMap(msgspec.Struct):
     campaign: str
     bounds: list[float]  # x, y, width and height.
     outlines: list[str]  # SVG path data.
-    centers: list[tuple[float, float]]  # ra and dec.
+    centers: list[
+        tuple[float, float]
+    ]  # The ra and dec of the middle patch. A shard's cell may be mostly unobserved.
     meridians: list[GridLine]
     parallels: list[GridLine]
 
@@ -26,6 +28,8 @@ def build_sky_map(campaign: str, plan: Plan) -> SkyMap:
     vectors = np.array(plan.graph.shard_centers).T
     cells = project_cells(first_patches, sides, order, vectors @ plan.graph.job_counts[:shard_count])
     offsets = first_patches.searchsorted(plan.shards.compute_cell_ranges(order)[0])
+    patch_counts = np.array(plan.graph.job_counts[:shard_count])
+    middle_patches = plan.patches[patch_counts.cumsum() - (patch_counts + 1) // 2]
     return SkyMap(
         campaign,
         cells.bounds,
@@ -33,7 +37,7 @@ def build_sky_map(campaign: str, plan: Plan) -> SkyMap:
             "".join(f"M{format_points(points)}Z" for points in shard)
             for shard in np.split(cells.polygons, offsets[1:])
         ],
-        np.transpose(convert_to_ra_dec(vectors)).round(2).tolist(),
+        np.transpose(compute_centers(middle_patches, order)).round(3).tolist(),
         cells.meridians,
         cells.parallels,
     )

@@ -16,4 +16,9 @@ _NEXT_STEPS = {
 def describe_next_step(status: Status) -> str:
     if status.state == "blocked" or status.has_critical_problem():
         return "apply the remedy of the first problem"
+    if status.state == "complete" and not status.can_store_release():
+        return (
+            f"restore the stores and links of {status.observer} and one other site, "
+            "and then run `skyledger release publish`"
+        )
     return _NEXT_STEPS[status.state]

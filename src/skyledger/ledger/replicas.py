@@ -45,7 +45,7 @@ def _get_missing_blocks(campaign: Campaign, reports: Reports, site: str) -> BitM
     return BitMap.deserialize(data) if data else BitMap()
 
 
-def _find_unavailable_blocks(campaign: Campaign, excluded_sites: Collection[str], reports: Reports) -> BitMap:
+def find_unavailable_blocks(campaign: Campaign, excluded_sites: Collection[str], reports: Reports) -> BitMap:
     blocks = find_underreplicated_blocks(campaign, excluded_sites, reports, replica_count=1)
     for site, aged in reports.items():
         if site not in excluded_sites and (data := aged.report.degraded_blocks.get(campaign.name)):
@@ -82,7 +82,7 @@ def describe_shortage(
     ]
     remedy = " and ".join(outage.remedy for outage in outages)
     awaits_fence = any(not (sites[name].fenced or sites[name].drain) for name in excluded)
-    unavailable_blocks = _find_unavailable_blocks(campaign, excluded, reports)
+    unavailable_blocks = find_unavailable_blocks(campaign, excluded, reports)
     # A site reports each loss that it can prove. No proof is possible while a fenced holder stays away.
     may_be_lost = any(
         site.fenced and unavailable_blocks.intersect(campaign.held_blocks[name])

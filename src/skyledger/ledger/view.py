@@ -121,6 +121,8 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
 def _count_remaining_jobs(campaign: Campaign, done_counts: Mapping[str, Mapping[int, int]]) -> dict[str, int]:
     """`done_counts` is by site and block."""
     counts, shard_count = {"image": 0, "patch": 0}, campaign.graph.shard_count
+    if campaign.is_abandoned:
+        return counts
     for site, blocks in done_counts.items():
         totals = campaign.totals[site]
         patch_count = sum(count for block, count in blocks.items() if block < shard_count)
@@ -198,6 +200,7 @@ def _describe_site(
         worker_count=report.capacity.worker_count,
         slot_count=report.capacity.slot_count,
         store_count=report.capacity.store_count,
+        has_enough_stores=report.capacity.store_count >= report.capacity.pack_copies,
         slot_seconds=report.slot_seconds or SlotUsage(),
         store_bytes=report.store_bytes,
         inbound_links=report.inbound_links,

@@ -87,6 +87,7 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     worker_count: int
     slot_count: int
     store_count: int  # Stores that are up and writable.
+    has_enough_stores: bool = True  # `store_count` is at least the site's `pack_copies`.
     slot_seconds: SlotUsage
     inbound_links: dict[str, dict[str, int]]  # `LinkCounters` fields, by source site.
     slow_transfers: tuple[Transfer, ...] = ()  # The worst few inbound ones.
@@ -120,7 +121,7 @@ class Status(msgspec.Struct, kw_only=True):
     # The number of rows that accepted jobs produced outside their patch, or None if unknown.
     dropped_row_count: int | None = 0
     remaining_job_counts: dict[str, int] = {}  # The jobs that are not done, by stage.
-    remaining_s: float | None = None  # The estimated time until the remaining jobs are done.
+    remaining_s: float | None = None  # The estimated time until the campaign is complete.
     underreplicated_block_count: int = 0  # Accepted blocks of any campaign that are short of copies.
     ledger_write_count: int
     refused_checkpoint_count: int
@@ -134,6 +135,14 @@ class Status(msgspec.Struct, kw_only=True):
         ends = (self.sites[site], peer_site), (self.sites[peer_site], site)
         routes = [end.routes[peer] for end, peer in ends if not end.stale and peer in end.routes]
         return max(routes, key=get_args(Route).index, default=None)
+
+    def list_writable_sites(self) -> list[str]:
+        return [name for name, site in self.sites.items() if site.has_enough_stores and not site.stale]
+
+    def can_store_release(self) -> bool:
+        """The observer builds a release's documents, and another site must hold them too (R10)."""
+        sites = self.list_writable_sites()
+        return self.observer in sites and len(sites) > 1
 
     def has_critical_problem(self) -> bool:
         return any(problem.severity == Severity.CRITICAL for problem in self.problem_details)

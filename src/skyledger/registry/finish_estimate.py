@@ -1,10 +1,14 @@
-"""Estimates when a campaign's last job is done, from each stage's remaining jobs and their durations."""
+"""Estimates when a campaign ends, from each stage's remaining jobs and their durations.
+
+That model holds only while slots limit the campaign, so there is no estimate while a link or a site does.
+"""
 
 import statistics
 from collections.abc import Mapping
 
 from skyledger.protocol.operator import Status
 from skyledger.protocol.sites import Capacity
+from skyledger.registry.link_backlogs import LinkBacklogs
 
 # Utilization is averaged over a time that many jobs fit in, because jobs that start together end together.
 MIN_AVERAGING_S = 3.0
@@ -14,6 +18,9 @@ MAX_AVERAGING_S = 3600.0  # Unless the jobs are longer.
 AVERAGING_FRACTION = 0.1
 MIN_UTILIZATION = 1e-6
 MAX_UTILIZATION = 1.1  # Above 1 to average bursts without bias. Reused results exceed any limit.
+MAX_UNMODELED_FRACTION = 0.2  # Of the estimate or of the jobs, for transfers and for work that is redone.
+NEGLIGIBLE_TRANSFER_S = 2.0
+PROGRESS_TIMEOUT_JOB_COUNT = 3  # Work has stopped if no job ends in this many durations of the longest stage.
 
 
 class FinishEstimator:
@@ -24,13 +31,18 @@ class FinishEstimator:
         self._observed_s = 0.0
         self._campaign: str | None = None
         self._previous: tuple[float, Mapping[str, int]] | None = None  # The time and the remaining jobs.
+        self._progress = (0.0, 0)  # When the remaining job count last changed, and that count.
+        self._backlogs = LinkBacklogs()
 
     def update_estimate(self, status: Status, capacities: Mapping[str, Capacity], now: float) -> float | None:
-        """Return the remaining seconds; None if work has stopped, or a stage's duration is unknown."""
+        """Return the remaining seconds; None if slots are not the limit, or a stage's duration is unknown."""
         if status.campaign != self._campaign:
             self._campaign, self._previous = status.campaign, None
             self._utilization, self._observed_s = 1.0, 0.0
         previous, self._previous = self._previous, None
+        self._backlogs.record_status(status, now)
+        if (remaining_count := sum(status.remaining_job_counts.values())) != self._progress[1]:
+            self._progress = now, remaining_count
         working = [
             capacities[name]
             for name, site in status.sites.items()
@@ -41,20 +53,37 @@ class FinishEstimator:
         job_counts, slot_count = status.remaining_job_counts, sum(item.slot_count for item in working)
         durations_s = {stage: _average_duration(working, stage) for stage in job_counts}
         pending_durations_s = [durations_s[stage] for stage, count in job_counts.items() if count]
-        if not all(pending_durations_s):
+        if not pending_durations_s or not all(pending_durations_s) or _awaits_site(status, capacities):
+            return None
+        progress_timeout_s = max(MIN_AVERAGING_S, PROGRESS_TIMEOUT_JOB_COUNT * max(durations_s.values()))
+        if now - self._progress[0] > progress_timeout_s:
             return None
 
         def compute_full_speed_time(counts: Mapping[str, int]) -> float:
             return sum(count * durations_s[stage] for stage, count in counts.items()) / slot_count
 
-        self._previous, remaining_s = (now, job_counts), compute_full_speed_time(job_counts)
+        remaining_s = compute_full_speed_time(job_counts)
+        # Spare slots do not shorten the last jobs. Those of the earliest stage are half done on average.
+        critical_path_s = sum(pending_durations_s) - sum(pending_durations_s[:1]) / 2
+        if self._awaits_links(status, max(remaining_s, critical_path_s)):
+            return None  # The time without an estimate does not lower the utilization.
+        self._previous = now, job_counts
         if previous:
             progress_s = max(0.0, compute_full_speed_time(previous[1]) - remaining_s)
             self._update_utilization(progress_s, now - previous[0], max(durations_s.values()))
-        # Spare slots do not shorten the last jobs. Those of the earliest stage are half done on average.
-        critical_path_s = sum(pending_durations_s) - sum(pending_durations_s[:1]) / 2
         remaining_s += _compute_tail(job_counts, durations_s)
         return round(max(remaining_s / min(self._utilization, 1.0), critical_path_s), 1)
+
+    def _awaits_links(self, status: Status, remaining_s: float) -> bool:
+        # On a link that is too slow, the backlog grows with the done jobs.
+        transfer_s = self._backlogs.compute_transfer_time()
+        final_transfer_s = transfer_s * status.total_job_count / max(status.done_job_count, 1)
+        if final_transfer_s > max(NEGLIGIBLE_TRANSFER_S, MAX_UNMODELED_FRACTION * remaining_s):
+            return True
+        # A backlog omits the blocks that wait to be offered.
+        waiting_count = sum(site.acceptable_job_count for site in status.sites.values() if not site.stale)
+        is_acceptance_late = waiting_count > MAX_UNMODELED_FRACTION * status.done_job_count
+        return is_acceptance_late and self._backlogs.has_persistent_backlog()
 
     def _update_utilization(self, progress_s: float, elapsed_s: float, job_s: float) -> None:
         self._observed_s += elapsed_s
@@ -64,13 +93,25 @@ class FinishEstimator:
         self._utilization = min(max(utilization, MIN_UTILIZATION), MAX_UTILIZATION)
 
 
+def _awaits_site(status: Status, capacities: Mapping[str, Capacity]) -> bool:
+    """Return whether a site that is out of service has jobs that the others cannot take, or must redo."""
+    lost_count = 0
+    for name, site in status.sites.items():
+        if site.fenced:
+            lost_count += site.done_job_count - site.accepted_job_count
+        elif site.stale:
+            if site.accepted_job_count < site.owned_job_count:
+                return True
+        elif not (capacities[name].can_work or site.drain) and site.done_job_count < site.owned_job_count:
+            return True
+    return lost_count > MAX_UNMODELED_FRACTION * sum(status.remaining_job_counts.values())
+
+
 def _compute_tail(job_counts: Mapping[str, int], durations_s: Mapping[str, float]) -> float:
     """Return for how long the mean slot is idle while the last of the longest jobs runs."""
     stages = [
         (durations_s[stage], count * durations_s[stage]) for stage, count in job_counts.items() if count
     ]
-    if not stages:
-        return 0.0
     job_seconds, slot_seconds = zip(*stages, strict=True)
     return float(max(job_seconds)) - statistics.fmean(job_seconds, slot_seconds)
 

@@ -8,6 +8,7 @@ from skyledger.system.errors import InfrastructureError as InfrastructureError
 from skyledger.system.text import truncate_text
 
 MAX_CAUSE_LENGTH = 400
+TRUNCATION_MARK = "[truncated] "
 
 
 class OutputError(Exception):
@@ -44,5 +45,6 @@ def format_failure(error: object) -> str:
     else:
         cause, _, details = redact_secret_variables(str(error)).partition("\n")
     cause = " ".join(truncate_unredacted_text(cause, MAX_CAUSE_LENGTH).split())
-    message = f"{cause}\n{details[len(cause) + 1 - MAX_FAILURE_MESSAGE_LENGTH :]}".rstrip()
-    return truncate_text(message, MAX_FAILURE_MESSAGE_LENGTH)
+    if len(details) > (max_length := MAX_FAILURE_MESSAGE_LENGTH - len(cause) - 1):
+        details = TRUNCATION_MARK + details[len(TRUNCATION_MARK) - max_length :]
+    return truncate_text(f"{cause}\n{details}".rstrip(), MAX_FAILURE_MESSAGE_LENGTH)

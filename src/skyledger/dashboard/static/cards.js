@@ -23,12 +23,12 @@ export function renderSummary({ status, throughput }) {
     "summary",
     createProgress("Accepted", status.accepted_job_count),
     createProgress("Done", status.done_job_count),
-    createFigure("Jobs per second", formatCompact(rate), Object.keys(throughput.jobs_per_s).join(", ")),
+    createFigure("Jobs per second", formatCompact(rate), `over 30 s at ${Object.keys(throughput.jobs_per_s).join(", ")}`),
     createFigure("Estimated finish", ...describeFinish(status)),
     createFigure(
       `Reassigned jobs${frozenSuffix}`,
       formatCount(status.reassigned_job_count),
-      `${formatCount(refusedCount)} late results refused`,
+      `${formatCount(refusedCount)} ${status.state === "cancelled" ? "unaccepted results discarded" : "late results refused"}`,
     ),
     createFigure("Excluded jobs", formatCount(status.excluded_job_count), "counted as done"),
     ...(status.reused_job_count ? [createProgress("Reused", status.reused_job_count)] : []),
@@ -43,6 +43,7 @@ export function renderSummary({ status, throughput }) {
 
 function describeFinish({ state, time, remaining_s: seconds, remaining_job_counts: counts, problem_details: problems }) {
   if (["complete", "published"].includes(state)) return ["finished"];
+  if (["cancelled", "superseded"].includes(state)) return [state];
   const jobs = `${formatCount(counts.image ?? 0)} image and ${formatCount(counts.patch ?? 0)} patch jobs left`;
   if (seconds !== null) return [formatDuration(seconds), formatTime(time + seconds), jobs];
   if (problems[0]?.severity === "critical") return [createElement("span", "error", "needs action"), jobs];
@@ -73,6 +74,7 @@ function createBadges(status, name) {
     [site.stale, "warning", `stale for ${formatDuration(site.age_s)}`],
     [status.stale && name === status.observer, "warning", "no ledger quorum"],
     [status.state === "running" && !site.slot_count && site.done_job_count < site.owned_job_count, "error", "no slots"],
+    [!site.stale && !site.has_enough_stores, "error", site.store_count ? "too few stores" : "no stores"],
     [site.failed_job_count, "error", "failed jobs"],
     [site.fenced, "error", "fenced"],
     [site.paused, "muted", "paused"],

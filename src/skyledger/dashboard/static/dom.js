@@ -23,7 +23,18 @@ export function setChildren(id, ...children) {
   const element = getElement(id);
   const replacement = element.cloneNode();
   replacement.append(...children);
-  if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
+  updateChildren(element, replacement);
+}
+
+function updateChildren(element, replacement) {
+  const [oldNodes, newNodes] = [[...element.childNodes], [...replacement.childNodes]];
+  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+  newNodes.forEach((node, index) => {
+    const oldNode = oldNodes[index];
+    if (!oldNode) element.append(node);
+    else if (oldNode.cloneNode().isEqualNode(node.cloneNode())) updateChildren(oldNode, node);
+    else oldNode.replaceWith(node);
+  });
 }
 
 // Backquoted parts of `text` become code.

@@ -16,19 +16,33 @@ const panels = document.querySelector("main");
 let drawnCampaign = null;
 
 async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
+    throw new Error("the dashboard process does not answer");
+  });
   if (!response.ok) throw new Error(`${path} returned HTTP status ${response.status}`);
   return response.json();
+}
+
+function describeState({ campaign, state, sites, problem_details: problems }) {
+  if (!campaign) return ["", "no campaign"];
+  // The state is "blocked" only if every site reports that it has nothing to run, which a silent site cannot.
+  const mayBeBlocked = Object.values(sites).some((site) => site.stale) && problems.some((item) => item.is_blocking);
+  if (state === "running" && mayBeBlocked) return ["error", "needs action"];
+  return [state === "blocked" ? "error" : "", state];
 }
 
 function renderHeader({ status, problems, superseded_campaign: supersededCampaign }) {
   document.title = `${status.campaign ?? "skyledger"} at ${status.observer}`;
   setChildren("campaign", status.campaign ?? "");
-  const badges = [[status.state === "blocked" ? "error" : "", status.campaign ? status.state : "no campaign"]];
+  const badges = [describeState(status)];
   if (problems.length) badges.push([SEVERITY_CLASSES[problems[0].severity], `${problems.length} problem(s)`]);
   if (supersededCampaign) badges.push(["muted", `supersedes ${supersededCampaign}`]);
   setChildren("state", ...badges.map(([level, text]) => createElement("span", `badge ${level}`, text)));
   setChildren("observer", `View from ${status.observer} at ${formatTime(status.time)}`);
+}
+
+function showUnknownState() {
+  setChildren("state", createElement("span", "badge muted", "state unknown"));
 }
 
 async function updateSkyMap(view) {
@@ -50,6 +64,7 @@ async function refreshPage() {
   panels.classList.toggle("outdated", view.error !== null);
   panels.classList.toggle("no-campaign", !view.status?.campaign);
   if (view.status) PANEL_RENDERERS.forEach((renderPanel) => renderPanel(view));
+  if (view.error !== null) showUnknownState();
   if (view.shards.states.length) await updateSkyMap(view);
 }
 
@@ -58,7 +73,10 @@ async function pollView() {
     await refreshPage();
   } catch (error) {
     panels.classList.add("outdated");
-    setChildren("alerts", createElement("p", "error", `This page is outdated: it cannot refresh (${error}).`));
+    showUnknownState();
+    setChildren("registry");
+    setChildren("next-step");
+    setChildren("alerts", createElement("p", "error", `This page is outdated: ${error.message}.`));
   }
   setTimeout(pollView, POLL_INTERVAL_MS);
 }

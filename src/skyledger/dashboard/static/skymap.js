@@ -3,7 +3,7 @@
 import { createElement, createSiteLabel, createSvgElement, getElement, setChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 
-const STATE_NAMES = ["waiting", "image stage", "patch stage", "done", "accepted", "blocked"];
+const STATE_NAMES = ["waiting", "image stage", "patch stage", "done", "accepted", "blocked", "cancelled"];
 const LABEL_SIZE_PX = 12;
 
 let mapBounds = null;
@@ -19,7 +19,7 @@ export function drawSkyMap({ bounds, outlines, centers, meridians, parallels }) 
   mapBounds = bounds;
   const [, y, , height] = bounds;
   for (const [shard, [ra, dec]] of centers.entries()) {
-    const attributes = { d: outlines[shard], "data-label": `Shard ${shard} at RA ${ra}°, Dec ${dec}°` };
+    const attributes = { d: outlines[shard], "data-label": `Shard ${shard} near RA ${ra}°, Dec ${dec}°` };
     getElement("shards").append(createSvgElement("path", attributes, createSvgElement("title", {})));
   }
   const drawLine = ({ points, label, label_position: [labelX, labelY] }, attributes) => [

@@ -59,7 +59,9 @@ export function renderStragglers({ status }) {
 }
 
 export function renderFailures({ status, failures }) {
-  const jobs = failures.flatMap(({ site, message, examples, traceback }) => [
+  // `failures` is polled less often than `status`.
+  const currentFailures = failures.filter(({ site }) => status.sites[site].failed_job_count);
+  const jobs = currentFailures.flatMap(({ site, message, examples, traceback }) => [
     createElement("p", "error", message),
     createElement("p", "muted", `At ${site}, for example ${examples.join(", ")}`),
     createElement("pre", "", traceback),

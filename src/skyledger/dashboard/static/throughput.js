@@ -33,7 +33,7 @@ export function renderThroughput({ status, throughput: { ages_s: ages, history }
     ...[0, maxRate / 2, maxRate].flatMap(drawTick),
     ...layers.map(drawLayer),
     createLabel(LEFT, BOTTOM + 14, "start", `${formatDuration(ages[0])} ago`),
-    createLabel(right, BOTTOM + 14, "end", "now"),
+    createLabel(right, BOTTOM + 14, "end", ages.at(-1) < 5 ? "now" : `${formatDuration(ages.at(-1))} ago`),
   );
 }
 
