@@ -35,5 +35,5 @@ def build_checklist(status: Status, campaign: Campaign, reports: Reports) -> lis
         Check("The ledger has a quorum", not status.stale),
         Check("This site and another have enough stores", status.can_store_release(), ", ".join(sites)),
         check_count("Every accepted block is at a reachable site", len(unavailable_blocks), "are not"),
-        Check("Every file is intact", None, "run `skyledger release check`"),
+        Check("The files and the software versions pass the checks", None, "run `skyledger release check`"),
     ]
