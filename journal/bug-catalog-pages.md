@@ -9,6 +9,7 @@ Found by an independent tester (a model) of the pages, in Chromium on real expor
 | A candidate looked like a release | Only one page had the notice | Every page has it; the exposure count is labeled as the campaign's |
 | A detector's number instead of its name; excluded patches painted as covered | The plan was not read; merged cells had one color | The camera's label; another color for partly covered cells |
 | The example and the map's links found nothing | Cones were centered on patches | They are centered on objects |
+| The lsdb example failed on a list of structs | lsdb cannot read such a column | The example selects other columns |
 | Forms after Back, radius 0, equal file names, float32 digits, overlapping labels | One each | See the tests |
 
 Test: `tests/release/test_page_contents.py`. Cost: a release's page reads one leaf, and it and a search near a gap may load the plan.

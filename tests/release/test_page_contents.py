@@ -37,7 +37,8 @@ class ClusteredCampaign(FakeCampaign):
     def make_catalog(self, patch):
         dx, dy = np.random.default_rng(patch).uniform(0.01, 0.02, (2, 100))
         ra, dec = compute_positions(np.full(100, patch), PATCH_ORDER, dx, dy)
-        return pa.table({"ra": ra, "dec": dec, "flux": np.full(100, 0.1, np.float32), "band": ["r"] * 100})
+        flux, visits = np.full(100, 0.1, np.float32), [[{"mjd": 1.0, "flux": 2.0}]] * 100
+        return pa.table({"ra": ra, "dec": dec, "flux": flux, "visits": visits})
 
 
 @pytest.fixture
@@ -140,6 +141,14 @@ def test_example_and_map_find_clustered_objects(clustered_url, page):
     page.goto(f"{clustered_url}/search?ra={ra}&dec={dec}&radius=0")
     page.get_by_role("link", name=object_id).click()
     expect(page.get_by_role("link", name="Download")).to_have_attribute("download", re.compile("^coadd-"))
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_lsdb_example_runs_on_a_catalog_with_a_list_of_structs(clustered_url, page):
+    page.goto(clustered_url)
+    results = []
+    exec(page.locator("pre").first.inner_text(), {"print": results.append})
+    assert len(results[0]) >= 100
 
 
 def test_release_page_names_detectors_and_marks_partly_covered_cells(clustered_url, page, monkeypatch):

@@ -1,7 +1,10 @@
 """The list of releases, and the page that describes one."""
 
+import json
 from collections.abc import Iterable, Sequence
 from typing import Any
+
+import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.table_leaves import is_dependent_table
@@ -23,7 +26,11 @@ from skyledger.release.serve.pages.markup import (
     build_table,
 )
 from skyledger.release.serve.pages.objects import build_search_form
+from skyledger.release.serve.projection import list_default_columns
+from skyledger.release.serve.votable import REQUIRED_FIELDS
 from skyledger.tables.arrow import get_column_metadata
+
+MAX_EXAMPLE_COLUMNS = 12
 
 
 def render_index(releases: Iterable[ReleaseFiles]) -> str:
@@ -84,14 +91,15 @@ def _build_examples(collection: Collection, url: str, cone: coverage.Cone) -> li
     hats_url = url if collection.is_indexed else f"{url}/{CATALOG_OUTPUT}"
     lines = [
         "import lsdb\n",
-        f'catalog = lsdb.open_catalog("{hats_url}")',
+        f'catalog = lsdb.open_catalog("{hats_url}"{_format_lsdb_columns(collection.tables[CATALOG_OUTPUT])})',
         f"cone = catalog.cone_search(ra={cone.ra}, dec={cone.dec}, radius_arcsec={cone.radius_arcsec})",
         "print(cone.compute())",
     ]
     for name, table in collection.tables.items():
         if name != CATALOG_OUTPUT and len(table.leaves):
             margin = f', margin_cache="{url}/{hats.format_margin_directory(name)}"' * table.has_margin
-            lines.append(f'\ntable = lsdb.open_catalog("{url}/{hats.format_table_directory(name)}"{margin})')
+            options = margin + _format_lsdb_columns(table)
+            lines.append(f'\ntable = lsdb.open_catalog("{url}/{hats.format_table_directory(name)}"{options})')
             if is_dependent_table(name, table.schema):
                 lines.append('print(cone.join(table, left_on="object_id", right_on="object_id").compute())')
     pyvo_source = (
@@ -104,6 +112,20 @@ def _build_examples(collection: Collection, url: str, cone: coverage.Cone) -> li
         build_element("p", "pyvo and other Virtual Observatory clients use the cone search:"),
         build_code(pyvo_source),
     ]
+
+
+def _format_lsdb_columns(table: Table) -> str:
+    """lsdb fails on a list of structs, so select other columns if `table` has one."""
+    names = list_default_columns(table.schema)
+    readable_names = [name for name in names if not _is_struct_list(table.schema.field(name).type)]
+    if readable_names == names:
+        return ""
+    readable_names.sort(key=lambda name: name not in REQUIRED_FIELDS)
+    return f", columns={json.dumps(readable_names[:MAX_EXAMPLE_COLUMNS], ensure_ascii=False)}"
+
+
+def _is_struct_list(column_type: pa.DataType) -> bool:
+    return hasattr(column_type, "value_type") and bool(pa.types.is_struct(column_type.value_type))
 
 
 def _describe_table(table: Table, summary: ReleaseSummary) -> Markup:
