@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
+from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.frontend import RELAY_POLLS
 from skyledger.protocol.resources import Resources
-from skyledger.protocol.store import PUT_PIECES
+from skyledger.protocol.store import PUT_PIECES, READ_LOCATIONS
 from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK, REPORT_WORK
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
@@ -130,3 +131,19 @@ async def test_a_worker_exits_at_its_time_limit_and_frees_its_jobs(cluster: Simu
     cluster.add_worker(LYRA, 1)
     await asyncio.sleep(2)
     assert list(cluster.pipeline.start_counts.values()) == [2]
+
+
+@pytest.mark.slow
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.1})
+async def test_a_worker_that_cannot_read_inputs_does_not_take_every_retry(cluster: SimulatedCluster) -> None:
+    cluster.add_worker(LYRA, 20)
+    await asyncio.sleep(3)
+    youngest_worker = cluster.add_worker(LYRA, 200)
+    cluster.fabric.refusals.append(
+        (
+            lambda event: event.method is READ_LOCATIONS and event.source == youngest_worker.name,
+            ErrorCode.UNREACHABLE,
+        )
+    )
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()

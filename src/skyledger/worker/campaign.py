@@ -8,6 +8,7 @@ from contextlib import aclosing
 from functools import partial
 
 import numpy as np
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
@@ -43,6 +44,7 @@ JOB_OVERHEAD_S = 20e-6
 MEMORY_GROWTH = 2
 # The smallest factor for a step to all of this worker's memory, since possibly no worker has more.
 MIN_MEMORY_GROWTH = 1.25
+MAX_UNREADABLE_BLOCKS = 4096
 
 
 class CampaignRunner:
@@ -66,6 +68,8 @@ class CampaignRunner:
         self._table = LeaseTable()
         self._durations = DurationHistogram()
         self._unreadable_blocks: list[int] = []
+        # By input block: when a read first failed.
+        self._read_failure_times: LRUCache[int, float] = LRUCache(MAX_UNREADABLE_BLOCKS)
         self._memory_requests: list[MemoryRequest] = []
         # A machine runs one probe per stage at a time.
         self._excluded_probe_ids: deque[int] = deque(maxlen=len(plan.pipeline.stages))
@@ -261,6 +265,9 @@ class CampaignRunner:
         else:
             logger.warning("giving back jobs of block %d: %s", lease.grant.block, error)
             self._unreadable_blocks.append(error.block)
+            # The leader leases a reported block's readers again only after its stores have confirmed it.
+            if lease.received_at > self._read_failure_times.setdefault(error.block, get_time()):
+                self._context.faults.suspend_worker(f"{error}; check this machine's routes to the stores")
         self._return_waiting_jobs(lease)
 
     def _exclude_jobs(self, lease: LeaseState, batch: ImageBatch | PatchBatch, reason: str) -> None:
