@@ -81,6 +81,18 @@ def test_failed_handoff_moves_to_the_other_site():
     assert planner.describe_handoff(failed.offer.seal, 9.0) == expected
 
 
+def test_border_goes_to_the_third_site_once_its_reader_has_long_failed():
+    _, planner = build_planner(
+        [BORDER], LedgerHarness([NORTHMOOR, WESTHAVEN, NORTHMOOR, WESTHAVEN, NORTHMOOR])
+    )
+    sites = []
+    for now in range(0, 20, 4):
+        (handoff,) = planner.start_handoffs(PEERS, now)
+        planner.fail_handoff(handoff, "its files are unreachable", now + 2.5)
+        sites.append(handoff.site)
+    assert sites == [WESTHAVEN, WESTHAVEN, WESTHAVEN, LYRA, WESTHAVEN]
+
+
 def test_sealed_images_are_checkpointed_alone_above_the_unaccepted_limit():
     _, planner = build_planner([I0], LedgerHarness(max_unaccepted_jobs=50))
     assert describe_handoffs(planner.start_handoffs(PEERS, 0.0)) == {I0: True}

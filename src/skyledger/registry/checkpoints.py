@@ -4,6 +4,7 @@ Manifests and published outputs must cross a link in any case, so they go at onc
 this site reads go only if they lie on the frontier of a *target* set of patch blocks. While the links keep
 up, that is all the sealed ones. Otherwise it is chosen for a short frontier, and may include unfinished ones.
 One missing receipt can block the whole target, so an overdue offer is *hedged*: the third site gets it too.
+A block that is *stuck* even then leaves the target, with the patch blocks that read it.
 """
 
 import itertools
@@ -21,11 +22,12 @@ from skyledger.registry.frontier import (
     select_shard_prefix,
     select_target,
 )
-from skyledger.registry.outbound import WINDOW_S, Handoff, OutboundLink
+from skyledger.registry.outbound import IDLE_TIMEOUT_S, MIN_OVERDUE_AGE_S, WINDOW_S, Handoff, OutboundLink
 
 FAILURE_BACKOFF_S = 1.0
 CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove slow too.
 MAX_TARGET_AGE_S = 10.0
+STUCK_AFTER_S = IDLE_TIMEOUT_S + MIN_OVERDUE_AGE_S  # The hedge has had time to succeed.
 NEGLIGIBLE_BORDER_RATIO = 0.05  # To the bytes that must cross a link.
 MAX_TARGET_BLOCKS = 8192  # A checkpoint is one ledger entry, of at most about twice as many blocks.
 REVIEW_INTERVAL_S = 0.4  # Between the scans of all open handoffs.
@@ -34,8 +36,9 @@ REVIEW_INTERVAL_S = 0.4  # Between the scans of all open handoffs.
 @dataclass(frozen=True, slots=True)
 class _HandoffFailure:
     started_at: float  # The start of the first attempt in this term.
-    site: str  # `site` and `cause` describe the latest attempt.
+    site: str  # The other fields describe the latest attempt.
     cause: str
+    failed_at: float
 
 
 class CheckpointPlanner:
@@ -54,6 +57,7 @@ class CheckpointPlanner:
         self._sites: list[str] = []  # The sites that could take offers at the last call.
         self._target: dict[int, Seal | None] = {}
         self._frontier: set[int] = set()
+        self._stuck_blocks: set[int] = set()
         self._selected_at = self._congested_at = self._reviewed_at = float("-inf")
 
     def start_handoffs(
@@ -97,7 +101,7 @@ class CheckpointPlanner:
         self._links[handoff.site].failed_at = now
         if self._seals.get(block := handoff.offer.seal.manifest.block) == handoff.offer.seal:
             started_at = self._failures.get(block, handoff).started_at
-            self._failures[block] = _HandoffFailure(started_at, handoff.site, cause)
+            self._failures[block] = _HandoffFailure(started_at, handoff.site, cause, now)
             self._mark_dirty([block])
 
     def describe_handoff(self, seal: Seal, now: float) -> str | None:
@@ -160,13 +164,22 @@ class CheckpointPlanner:
             self._mark_dirty((*ledger.graph.inputs[block], block))
 
     def _review_handoffs(self, now: float) -> None:
-        """Detect overdue handoffs and congestion."""
+        """Detect overdue handoffs, stuck blocks and congestion."""
         self._reviewed_at = now
+        self._stuck_blocks = {
+            block
+            for block, failure in self._failures.items()
+            if now - failure.failed_at < MAX_TARGET_AGE_S
+            and failure.failed_at - failure.started_at > STUCK_AFTER_S
+        }
         for handoffs in self._handoffs.values():
             for handoff in handoffs:
                 self._links[handoff.site].mark_if_overdue(handoff, now)
             if handoffs[0].is_overdue:
-                self._mark_dirty([handoffs[0].offer.seal.manifest.block])
+                offer = handoffs[0].offer
+                self._mark_dirty([offer.seal.manifest.block])
+                if now - handoffs[0].started_at > STUCK_AFTER_S and self._lacks_receipt(offer):
+                    self._stuck_blocks.add(offer.seal.manifest.block)
             elif now - handoffs[0].started_at > WINDOW_S:
                 self._congested_at = now
 
@@ -181,10 +194,10 @@ class CheckpointPlanner:
         # Once its frontier is offered, a target's slow transfers cannot delay the next target.
         is_late = age_s >= MAX_TARGET_AGE_S and not any(
             self._needs_handoff(Offer(seals[block], True))
-            for block in self._frontier & self._dirty_blocks.keys()
+            for block in (self._frontier & self._dirty_blocks.keys()) - self._stuck_blocks
         )
         if age_s >= campaign.policy.checkpoint_interval_s and (is_congested or is_late or not target):
-            shards = list(filter(campaign.graph.is_patch_block, seals))
+            shards = self._list_sealed_shards()
             if is_congested:
                 # Above the limit, the site starts no further shard.
                 shards = self._select_short_frontier(
@@ -199,6 +212,13 @@ class CheckpointPlanner:
                 self._mark_dirty(filter(added.__contains__, seals))
             self._frontier = frontier
         self._target = target
+
+    def _list_sealed_shards(self) -> list[int]:
+        """Omit those that wait for a stuck block, unless all do."""
+        graph, stuck_blocks = self.campaign.graph, self._stuck_blocks & self._seals.keys()
+        shards = list(filter(graph.is_patch_block, self._seals))
+        waiting_shards = stuck_blocks.union(*map(graph.readers.__getitem__, stuck_blocks))
+        return [shard for shard in shards if shard not in waiting_shards] or shards
 
     def _find_frontier(self, target: Collection[int]) -> set[int]:
         """Return the image blocks whose INPUT packs must be copied before `target` can be accepted."""
@@ -239,9 +259,12 @@ class CheckpointPlanner:
             offers.append((Offer(seal, True), []))
         return offers
 
-    def _needs_handoff(self, offer: Offer) -> bool:
+    def _lacks_receipt(self, offer: Offer) -> bool:
         receipt = self._receipts.get(offer.seal.manifest.block)
-        if receipt and (receipt.has_inputs or not offer.with_inputs):
+        return receipt is None or (offer.with_inputs and not receipt.has_inputs)
+
+    def _needs_handoff(self, offer: Offer) -> bool:
+        if not self._lacks_receipt(offer):
             return False
         handoffs = self._handoffs.get(offer)
         return not handoffs or (len(handoffs) == 1 and handoffs[0].is_overdue)
@@ -254,6 +277,10 @@ class CheckpointPlanner:
         if handoffs := self._handoffs.get(offer):
             site, is_windowed = _find_other_site(sites, handoffs[0].site), True
         else:
+            failure = self._failures.get(offer.seal.manifest.block)
+            if failure and failure.failed_at - failure.started_at > MIN_OVERDUE_AGE_S:
+                # Any receipt gets the block accepted, and a reader's site then fetches it by itself.
+                receivers = [site for site in sites if site != failure.site]
             site = self._choose_first_site(offer, receivers or sites)
             link = self._links[site]
             if link.overdue_bytes and not link.has_capacity(now, is_windowed=is_windowed):
