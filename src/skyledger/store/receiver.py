@@ -14,7 +14,7 @@ from skyledger.protocol.store import FileState, Piece
 from skyledger.store.container import CorruptFileError, count_chunks, get_chunk_range
 from skyledger.store.inventory import Inventory
 from skyledger.store.layout import TEMPORARY_DIRECTORY, format_partial_path
-from skyledger.store.staging import StagingArea
+from skyledger.store.staging import MAX_PROBE_BYTES, StagingArea
 from skyledger.system.clock import get_time
 from skyledger.system.disk import Disk, is_disk_full
 from skyledger.system.errors import SkyledgerError
@@ -26,6 +26,8 @@ FULL_DISK_RETRY_S = 2.0
 MAX_PARTIAL_FILES = 16384
 PARTIAL_FILE_TIMEOUT_S = 48 * 3600.0
 SHORT_PARTIAL_FILE_TIMEOUT_S = 60.0
+# Writers retry sooner. After this time, a file too large for the disk no longer keeps smaller ones away.
+FAILED_WRITE_EXPIRY_S = 60.0
 
 
 @dataclass(slots=True)
@@ -42,6 +44,7 @@ class FileReceiver:
         self._partial_files: dict[FileRef, _PartialFile] = {}
         self._path_numbers = itertools.count()
         self.is_writable = True
+        self._failed_write = (0, 0.0)  # The size and time of the largest file since the disk was writable.
 
     async def recover_directory(self) -> None:
         """A new store cannot create its directories on a full disk, so it waits for free space."""
@@ -86,6 +89,9 @@ class FileReceiver:
             if self.is_writable:
                 logger.warning("cannot store files: %s", error)
             self.is_writable = False
+            size = max(piece.file.size for piece in allowed)
+            if size >= self._failed_write[0] or self._is_failed_write_expired():
+                self._failed_write = size, get_time()
             raise RpcError(ErrorCode.UNAVAILABLE, f"cannot store the file: {error}") from error
         return [states.get(piece.file, FileState.REFUSED) for piece in pieces]
 
@@ -161,7 +167,14 @@ class FileReceiver:
                     if self._partial_files.get(file) is partial:
                         await self._discard_partial_file(file)
 
+    def _is_failed_write_expired(self) -> bool:
+        return get_time() - self._failed_write[1] > FAILED_WRITE_EXPIRY_S
+
     async def probe_disk(self) -> None:
-        if not self.is_writable and await asyncio.to_thread(self._staging.probe_disk):
+        """The disk is writable again once it has room for the file that failed."""
+        size = self._failed_write[0]
+        if self._is_failed_write_expired():
+            size = min(size, MAX_PROBE_BYTES)
+        if not self.is_writable and await asyncio.to_thread(self._staging.probe_disk, size):
             logger.info("the store's own disk is writable")
-            self.is_writable = True
+            self.is_writable, self._failed_write = True, (0, 0.0)

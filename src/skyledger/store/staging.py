@@ -20,6 +20,7 @@ from skyledger.store.layout import (
 from skyledger.system.disk import Disk
 
 PROBE_BYTES = 1 << 20
+MAX_PROBE_BYTES = 32 << 20
 
 
 class StagingArea:
@@ -69,13 +70,15 @@ class StagingArea:
             with suppress(OSError):  # The next start finds whatever remains.
                 self._disk.remove_file(path)
 
-    def probe_disk(self) -> bool:
-        """Return whether writes succeed."""
+    def probe_disk(self, size: int) -> bool:
+        """Return whether `size` more bytes and a margin fit. Only a write detects a quota."""
         path = f"{TEMPORARY_DIRECTORY}/probe"
         try:
+            if self._disk.get_free_bytes() < size:
+                return False
             create_directories(self._disk)
             with closing(self._disk.open_file(path, create=True)) as handle:
-                handle.write(0, bytes(PROBE_BYTES))
+                handle.write(0, bytes(min(size + PROBE_BYTES, MAX_PROBE_BYTES)))
                 handle.sync()
         except OSError:
             return False
