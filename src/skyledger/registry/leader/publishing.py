@@ -33,6 +33,15 @@ CONFIRMS_PER_STORE = 2
 MAX_CONFIRMS_PER_SITE = 768
 CONFIRM_INTERVAL_S = 0.002  # Starting hundreds at once would delay a leader's heartbeats.
 CONFIRM_TIMEOUT_S = 600.0
+# These problems name the nodes and links that a refused publication may be waiting for.
+OUTAGE_KINDS = (
+    ProblemKind.DISK,
+    ProblemKind.LINK,
+    ProblemKind.SILENT_NODE,
+    ProblemKind.SILENT_SITE,
+    ProblemKind.STORAGE,
+    ProblemKind.TOO_FEW_STORES,
+)
 
 AvailabilityBySite = defaultdict[FileRef, dict[str, Availability]]
 
@@ -162,7 +171,10 @@ class Publisher:
             campaign, await self._find_files(campaign, list(dict.fromkeys(documents)))
         )
         if reasons := found.refusal_reasons + built.refusal_reasons:
-            return PublishReply(reasons, found.is_permanent or built.is_permanent)
+            if not (is_permanent := found.is_permanent or built.is_permanent):
+                problems = (await self._queries.build_status(campaign)).problem_details
+                reasons = [*(str(item) for item in problems if item.kind in OUTAGE_KINDS), *reasons]
+            return PublishReply(reasons, is_permanent)
         return built
 
     def _list_reachable_sites(self) -> list[str]:

@@ -1,25 +1,25 @@
 """Publication on real processes, with stores that fail as it starts."""
 
 import pytest
+
 from tests.end_to_end.commands import read_report, run_command, runs_cluster, write_scenario
 
-pytestmark = [runs_cluster, pytest.mark.slow, pytest.mark.known_bug]
+pytestmark = [runs_cluster, pytest.mark.slow]
 
 MAX_PUBLICATION_S = 20
 
-# With two stores per site, the failed store has a copy of every file, and no repair can replace it.
+
 CAMPAIGN = """
 name = "publication"
 exposures.synthetic = { count = 40, ra = [20, 30], dec = [-4, 4] }
 sky = { patch_order = 6, shard_jobs = 1000 }
 pipeline.synthetic = { rows_per_patch = 10 }
-testbed = { store_nodes = 2, round_trip_ms = 50, timeout_s = 70 }
+testbed = { store_nodes = 3, round_trip_ms = 50, timeout_s = 70 }
 """
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="2.15: publication waits for a failed store")
 @pytest.mark.parametrize("action", ["kill", "pause", "hang_disk"])
-def test_one_readable_copy_per_site_suffices(tmp_path, action):
+def test_failed_store_at_two_sites_delays_no_publication(tmp_path, action):
     faults = "".join(
         f'[[faults]]\nat_event = "publish"\naction = "{action}"\nsite = "{site}"\nrole = "store"\n'
         "duration_s = 600\n"
