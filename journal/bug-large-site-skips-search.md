@@ -1,9 +1,9 @@
-# A site with over 12 stores never searches a live source
+# A site with over 12 stores never searched a live source
 
 **Found by** an independent tester (a model) of the core. With full disks at the source and silent stores at the third site, it accepted nothing in 100 s.
 
-**Cause**, from reading. `should_search_all_stores` omits the search instead of limiting its rate.
+**Cause.** While any source was silent, a large site omitted every search, because a search of a site without the file connects to all its stores.
 
-**Open.** No fix was attempted, because worse bugs came first.
+**Fix.** A request names the sites that the ledger lists as holders, and those are searched. Such a search ends at the first copy. Requests without that list, for documents and publication, search every live site.
 
-**Test.** `tests/known_bugs/history/large_site_never_searches_source.py`.
+**Test.** `test_only_the_live_holder_is_searched_while_a_source_is_silent`.

@@ -9,6 +9,7 @@ from skyledger.protocol.storage import Availability
 from skyledger.protocol.store import PUT_PIECES, Piece
 from skyledger.store import quarantine
 from skyledger.store.layout import create_directories, format_path
+from skyledger.store.receiver import FAILED_WRITE_EXPIRY_S
 from skyledger.system.disk_monitor import STALL_TIMEOUT_S, DiskMonitor
 from tests.simulation.disk import SimulatedDisk, SimulatedFile
 from tests.simulation.loop import SimulatedProcess
@@ -67,6 +68,26 @@ async def test_copy_with_a_bad_sector_is_kept_but_not_counted():
         assert len(cluster.list_holders(file)) == 3
     await asyncio.sleep(15)
     assert heartbeats[store].unreadable_file_count == 0
+
+
+@pytest.mark.parametrize("size", [1000, 3_000_000])
+@simulate_test
+async def test_unreadable_copy_at_the_coordinator_is_replaced_from_another_site(size):
+    def read_range(handle, *arguments):
+        if handle._inode is damaged_inode:
+            raise OSError(errno.EIO, "Input/output error")
+        return original_read(handle, *arguments)
+
+    cluster = await start_cluster()
+    file, contents = await cluster.put_file(size)
+    assert await cluster.ensure_replicas("westhaven", [file]) == [Availability.HELD]
+    coordinator, other_store = cluster.list_holders(file, "westhaven")
+    cluster.disks[other_store].remove_file(format_path(file))
+    damaged_inode = cluster.disks[coordinator].open_file(format_path(file))._inode
+    original_read = SimulatedFile.read
+    with mock.patch.object(SimulatedFile, "read", read_range):
+        assert await cluster.ensure_replicas("westhaven", [file]) == [Availability.HELD]
+        assert await cluster.connect_client("westhaven").read_file(file) == contents
 
 
 @simulate_test
@@ -139,3 +160,27 @@ async def test_probe_that_waits_on_a_busy_disk_or_in_a_paused_process_is_no_fail
     process.resume()
     await asyncio.sleep(2)
     assert changes == []
+
+
+@pytest.mark.parametrize(("size", "is_writable_later"), [(3_000_000, False), (40_000_000, True)])
+@simulate_test
+async def test_store_without_room_for_a_failed_file_stays_unwritable(size, is_writable_later):
+    def write_or_fail(handle, offset, data):
+        if handle._path != "temporary/probe" and len(data) > 100_000:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        original_write(handle, offset, data)
+
+    cluster, original_write = await start_cluster(sites=["lyra"], store_count=2), SimulatedFile.write
+    heartbeats = cluster.registries["lyra"].heartbeats
+    with (
+        mock.patch.object(SimulatedFile, "write", write_or_fail),
+        mock.patch.object(SimulatedDisk, "get_free_bytes", return_value=0.9 * size),
+    ):
+        with pytest.raises(RpcError, match="No space left"):
+            await cluster.put_file(size)
+        await asyncio.sleep(FAILED_WRITE_EXPIRY_S / 2)
+        assert not heartbeats["lyra-store-0"].is_writable
+        await asyncio.sleep(FAILED_WRITE_EXPIRY_S)
+        assert heartbeats["lyra-store-0"].is_writable == is_writable_later
+    await asyncio.sleep(3)
+    assert heartbeats["lyra-store-0"].is_writable

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import describe_document
-from skyledger.protocol.storage import Availability, Retention
+from skyledger.protocol.storage import Availability, FetchOptions, Purpose, Retention
 from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, Piece
 from skyledger.store.peers import StorePeers
 from skyledger.store.placement import SMALL_FILE_BYTES
@@ -75,3 +75,20 @@ async def test_file_with_a_ring_position_survives_a_restart_and_a_handoff():
     await cluster.restart_stores(cluster.list_stores())
     assert await cluster.ensure_replicas("westhaven", [file]) == [Availability.HELD]
     assert cluster.list_holders(file, "westhaven") == cluster.rank_stores(file, "westhaven")[:3]
+
+
+@pytest.mark.parametrize("holder_site", ["lyra", "northmoor"])
+@simulate_test
+async def test_only_the_live_holder_is_searched_while_a_source_is_silent(calls, holder_site):
+    cluster = await start_cluster(store_count=SEARCH_BATCH_SIZE + 1)
+    file, contents = make_file(10)
+    holder = cluster.rank_stores(file, holder_site)[-1]
+    await cluster.connect_network(holder_site).call(
+        holder, PUT_PIECES, [Piece(file, 0, contents)], timeout_s=1
+    )
+    cluster.fabric.isolate_site("northmoor")
+    options = FetchOptions(("lyra", "northmoor"), Purpose.INPUT, holder_sites=(holder_site,))
+    [result] = await cluster.ensure_replicas("westhaven", [file], options)
+    assert result == (Availability.HELD if holder_site == "lyra" else Availability.UNREACHABLE)
+    assert calls[CHECK_FILES.name].keys() >= set(cluster.list_stores()) or holder_site != "lyra"
+    assert not calls[CHECK_FILES.name].keys() >= set(cluster.list_stores("westhaven"))

@@ -1,4 +1,6 @@
 import asyncio
+import errno
+from unittest import mock
 
 import pytest
 
@@ -7,7 +9,10 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import Availability, Retention
 from skyledger.protocol.store import PACK_KINDS
+from skyledger.store.layout import format_path
+from skyledger.store.local_inventory import LocalInventory
 from tests.formats.builders import BLOCK, EPOCH, complete_jobs
+from tests.simulation.disk import SimulatedDisk
 from tests.store.harness import LOCAL, simulate_test, start_cluster
 
 
@@ -61,3 +66,41 @@ async def test_block_with_a_missing_job_is_not_sealed():
     cluster = await start_cluster(sites=["lyra"])
     with pytest.raises(RpcError, match=f"cannot seal block {BLOCK}"):
         await cluster.seal_completions([complete_jobs(range(5))], 6)
+
+
+@simulate_test
+async def test_failed_deletion_is_reported_and_repeated_without_stopping_others():
+    def remove_or_fail(disk, path):
+        if path == format_path(files[0]):
+            raise OSError(errno.EROFS, "Read-only file system")
+        remove_file(disk, path)
+
+    cluster = await start_cluster(sites=["lyra"], store_count=2)
+    heartbeats, remove_file = cluster.registries["lyra"].heartbeats, SimulatedDisk.remove_file
+    files = [(await cluster.put_file(10, block=block))[0] for block in (1, 2)]
+    with mock.patch.object(SimulatedDisk, "remove_file", remove_or_fail):
+        cluster.registries["lyra"].retentions += [Retention("dr1", block, 2, None, False) for block in (1, 2)]
+        await asyncio.sleep(30)
+        assert [len(cluster.list_holders(file)) for file in files] == [2, 0]
+        assert "Read-only file system" in heartbeats["lyra-store-0"].cleanup_failure
+    await asyncio.sleep(25)
+    assert not cluster.list_holders(files[0])
+    assert heartbeats["lyra-store-0"].cleanup_failure is None
+
+
+@simulate_test
+async def test_block_that_cannot_be_listed_stops_no_other_deletion():
+    async def list_or_fail(inventory, block):
+        if block == ("dr1", 1):
+            raise OSError(errno.EACCES, "Permission denied")
+        return await list_files(inventory, block)
+
+    cluster, list_files = await start_cluster(sites=["lyra"], store_count=2), LocalInventory.list_files
+    files = [(await cluster.put_file(10, block=block))[0] for block in (1, 2)]
+    with mock.patch.object(LocalInventory, "list_files", list_or_fail):
+        cluster.registries["lyra"].retentions += [Retention("dr1", block, 2, None, False) for block in (1, 2)]
+        await asyncio.sleep(30)
+        assert [len(cluster.list_holders(file)) for file in files] == [2, 0]
+        assert "block 1 of dr1" in cluster.registries["lyra"].heartbeats["lyra-store-0"].cleanup_failure
+    await asyncio.sleep(15)
+    assert not cluster.list_holders(files[0])

@@ -18,7 +18,8 @@ from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
 from skyledger.store.reader import REQUEST_BYTES, RangeReader
 from skyledger.store.receiver import FileReceiver
-from skyledger.store.search import should_search_all_stores
+from skyledger.store.routes import RouteProber
+from skyledger.store.search import select_searched_sites
 from skyledger.store.server import validate_files
 from skyledger.store.writer import Upload, write_copies
 from skyledger.system.concurrency import gather_results, process_items
@@ -42,6 +43,7 @@ class Replicator:
         links: dict[str, InboundLink],
         client: StoreClient,
         pack_lists: PackLists,
+        prober: RouteProber,
     ) -> None:
         self._name = name
         self._peers = peers
@@ -51,6 +53,7 @@ class Replicator:
         self._links = links
         self._client = client
         self._pack_lists = pack_lists
+        self._prober = prober
         self._locator = Locator(tasks, peers)
         self._reader = RangeReader(peers)
         self._replications: SingleFlight[Availability | None] = SingleFlight(tasks)
@@ -62,6 +65,7 @@ class Replicator:
     async def ensure_block_replicas(self, _caller: Identity, blocks: list[BlockFiles]) -> list[Availability]:
         """Expand each block into its files here, so that the registry keeps no state for single files."""
         validate_files([block.manifest for block in blocks])
+        self._prober.check_routes()
         groups: dict[FetchOptions, list[BlockFiles]] = {}
         for block in blocks:
             groups.setdefault(block.options, []).append(block)
@@ -120,6 +124,7 @@ class Replicator:
         if unknown_sites := [site for site in options.sites if site not in self._peers.placements]:
             raise RpcError(ErrorCode.INVALID, f"source sites {unknown_sites} are not in the cluster")
         self._inventory.check_admission()
+        self._prober.check_routes()
         unread_files = await self._reread_files(files) if options.rereads_copy else set()
         holders = await self._locator.find_likely_holders(files, self._copy_count)
         indexes = [index for index, stores in enumerate(holders) if len(stores) < self._copy_count]
@@ -179,19 +184,22 @@ class Replicator:
             elif needs_fetch and not self._receiver.is_writable:
                 return None
             live_sites = [source for source in remote_sites if not health[source].is_unreachable]
-            if not should_search_all_stores(self._peers, has_silent_source=live_sites != remote_sites):
-                self._absent_files.pop(file, None)
-                break
-            search = await self._locator.search_sites(file, [site, *live_sites])
-            holders = search[site].holders
-            counted_holders = self._peers.placements[site].drop_colocated(search[site].admitted_holders)
-            sources = {source: search[source].holders for source in live_sites}
+            searched_sites = [site, *live_sites]
+            if live_sites != remote_sites:
+                searched_sites = select_searched_sites(self._peers, searched_sites, options.holder_sites)
+            search = await self._locator.search_sites(file, searched_sites)
+            holders, admitted_holders = (
+                (search[site].holders, search[site].admitted_holders) if site in search else ([], [])
+            )
+            counted_holders = self._peers.placements[site].drop_colocated(admitted_holders)
+            sources = {source: result.holders for source, result in search.items() if source != site}
+            self._absent_files.pop(file, None)
             if not holders and not any(sources.values()):
-                self._absent_files[file] = None
+                if searched_sites == [site, *live_sites]:
+                    self._absent_files[file] = None
                 if live_sites == remote_sites and await self._locator.confirm_loss(file, search):
                     return Availability.LOST
                 break
-            self._absent_files.pop(file, None)
         return Availability.UNREACHABLE
 
     async def _fetch_file(self, file: FileRef, options: FetchOptions, sources: dict[str, list[str]]) -> bool:
@@ -204,8 +212,8 @@ class Replicator:
         with self._inventory.track_copies([file]):
             while sites:
                 missing_chunks = await self._receiver.find_missing_chunks(file)
-                if self._inventory.get_state(file) != FileState.IN_FLIGHT:
-                    break
+                if self._inventory.get_state(file) in (FileState.HELD, FileState.REFUSED):
+                    break  # A fetch overwrites an UNREADABLE copy.
                 sites.remove(site := min(sites, key=get_rank))
                 if await self._links[site].fetch_file(file, sources[site], options, missing_chunks):
                     return True

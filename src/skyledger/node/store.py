@@ -38,6 +38,7 @@ from skyledger.store.locations import LocationServer
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
 from skyledger.store.receiver import FileReceiver
+from skyledger.store.routes import RouteProber
 from skyledger.store.scrub import run_scrub
 from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
@@ -82,7 +83,9 @@ async def run_store(
         pack_lists = PackLists(tasks, client)
         cleaner = Cleaner(inventory, receiver, pack_lists)
         links = start_links(tasks, name, network, peers, receiver)
-        replicator = Replicator(tasks, name, peers, inventory, receiver, links, client, pack_lists)
+        prober = RouteProber(name, network, peers)
+        prober.start(tasks)
+        replicator = Replicator(tasks, name, peers, inventory, receiver, links, client, pack_lists, prober)
         FileServer(network, cluster, inventory, receiver).register_handlers(network)
         network.register_handler(RESERVE_LINK, LinkArbiter(cluster).reserve_link)
         network.register_handler(ENSURE_REPLICAS, replicator.ensure_replicas)
@@ -99,6 +102,7 @@ async def run_store(
 
         tasks.create_task(cleaner.run_deletions())
         tasks.create_task(cleaner.run_sweeps())
+        tasks.create_task(cleaner.run_retries())
         if site_storage:
             site_storage.start(tasks, network, client)
             tasks.create_task(cleaner.run_listings())
@@ -133,6 +137,8 @@ async def run_store(
                 has_refused_callers=network.limiter.has_refused_callers,
                 store_count=store_count,
                 process_token=process_token,
+                cleanup_failure=cleaner.failure,
+                routes=prober.routes.copy(),
                 certificate_problems=tuple(network.expiry_tracker.list_causes()),
                 colocated_file_count=inventory.colocated_file_count,
             )
@@ -147,6 +153,7 @@ async def run_store(
                 if update:
                     site_storage.generations.apply_update(update, sent_at)
             if update:
+                prober.apply_update(update)
                 cleaner.apply_update(update)
                 if update.blocks or update.superseded_campaigns:
                     for link in links.values():

@@ -30,6 +30,7 @@ class FetchOptions(Message, frozen=True):
     purpose: Purpose
     priority: float = 0.0  # Within a purpose, higher goes first.
     rereads_copy: bool = False  # Check all bytes of one local copy first, not only each copy's header.
+    holder_sites: tuple[str, ...] | None = None  # The sites that should have the files, if that is known.
 
 
 class Availability(enum.IntEnum):
@@ -129,6 +130,8 @@ class StoreHeartbeat(Message, frozen=True):
     colocated_file_count: int = 0  # Files that arrived with `Piece.is_colocated`, since the store started.
     process_token: int = 0  # Random, and drawn at each start.
     certificate_problems: tuple[str, ...] = ()
+    cleanup_failure: str | None = None
+    routes: dict[str, bool] = msgspec.field(default_factory=dict)  # By probed site: its stores answered.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.
@@ -166,15 +169,22 @@ class RetentionUpdate(Message, frozen=True):
     admission_s: float = math.inf
     storage_generation: int = 0  # The committed one (R16.5), or 0 before the first.
     generation_change: GenerationChange | None = None  # The store is to write it.
+    probed_sites: tuple[str, ...] = ()  # Some store cannot reach these, so every store probes them.
+    is_isolated: bool = False  # Another store reaches more of them, so this one coordinates no transfer.
 
 
 MAX_REQUESTED_BLOCKS = 32
 HEARTBEAT_INTERVAL_S = 0.5
 MAX_HEARTBEATS_PER_S = 200  # All stores of a site share this rate.
+HEARTBEATS_PER_PROBE = 4
 
 
 def compute_heartbeat_interval(store_count: int) -> float:
     return max(HEARTBEAT_INTERVAL_S, store_count / MAX_HEARTBEATS_PER_S)
+
+
+def compute_probe_interval(store_count: int) -> float:
+    return HEARTBEATS_PER_PROBE * compute_heartbeat_interval(store_count)
 
 
 # Any registry node that is a voter answers READ_ROWS; only the leader answers SEND_HEARTBEAT.

@@ -83,6 +83,7 @@ _REMOTE_READERS = (Role.STORE, Role.REGISTRY, Role.OPERATOR)
 PING_STORE: Method[None, None] = Method(
     "store.ping", NoneType, NoneType, _ALL_ROLES, _REMOTE_READERS, allows_readers=True
 )
+ECHO_BYTES = Method("store.echo", bytes, bytes, (Role.STORE,), (Role.STORE,))
 PUT_PIECES = Method(
     "store.put",
     list[Piece],

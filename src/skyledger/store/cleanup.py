@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from itertools import chain
+from itertools import islice
 
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.storage import BlockKey, RetentionUpdate
@@ -24,6 +24,7 @@ LISTING_INTERVAL_S = 60.0
 LISTING_PAUSE_S = 0.2  # After each block.
 SWEEP_INTERVAL_S = 10.0
 SWEEP_PAUSE_S = 0.02  # After each manifest.
+MAX_RETRIED_BLOCKS = 256  # In each `SWEEP_INTERVAL_S`.
 FAILED_SWEEP_PAUSE_S = 1.0  # A search for an absent manifest involves every store of the site.
 
 
@@ -36,6 +37,7 @@ class Cleaner:
         # The superseded campaigns whose blocks are not yet in `_changed_blocks`.
         self._superseded_campaigns: set[str] = set()
         self._has_changes = asyncio.Event()
+        self.failure: str | None = None  # Set while a block's cleanup fails repeatedly.
 
     def apply_update(self, update: RetentionUpdate) -> None:
         """Refuse files at once. Deletion follows in the background, so that it never delays a heartbeat."""
@@ -54,21 +56,41 @@ class Cleaner:
     async def run_deletions(self) -> None:
         while True:
             await wait_for_event(self._has_changes, CLEANUP_INTERVAL_S)
-            with contextlib.suppress(OSError):  # The storage's monitor reports it. The blocks stay queued.
-                await self._delete_refused_files()
+            with contextlib.suppress(OSError):  # The campaigns stay queued.
+                await self._schedule_superseded_blocks()
+            for blocks in split_batches(list(self._changed_blocks), DELETE_BATCH_BLOCKS):
+                await gather_results(map(self._delete_refused_files, blocks))
             await self._receiver.discard_stale_files()
             await self._receiver.probe_disk()
 
-    async def _delete_refused_files(self) -> None:
+    async def _schedule_superseded_blocks(self) -> None:
         if campaigns := self._superseded_campaigns.copy():
             blocks = await self._inventory.list_blocks()
             self._schedule_cleanup([block for block in blocks if block[0] in campaigns])
             self._superseded_campaigns -= campaigns
-        for blocks in split_batches(list(self._changed_blocks), DELETE_BATCH_BLOCKS):
-            listings = await gather_results(map(self._inventory.list_files, blocks))
-            for block in blocks:
-                del self._changed_blocks[block]
-            await self._inventory.delete_refused(chain.from_iterable(listings))
+
+    async def _delete_refused_files(self, block: BlockKey) -> None:
+        del self._changed_blocks[block]
+        try:
+            await self._inventory.delete_refused(await self._inventory.list_files(block))
+        except OSError as error:
+            self._inventory.cleanup_failures[block] = str(error)
+
+    async def run_retries(self) -> None:
+        """Repeat failed listings and deletions, the oldest first."""
+        failures = self._inventory.cleanup_failures
+        blocks: list[BlockKey] = []
+        while True:
+            await asyncio.sleep(SWEEP_INTERVAL_S)
+            previous_failure, self.failure = self.failure, None
+            if block := next(filter(failures.__contains__, blocks), None):
+                self.failure = f"cannot clean up block {block[1]} of {block[0]}: {failures[block]}"
+                if previous_failure is None:
+                    logger.warning("%s", self.failure)
+            if blocks := list(islice(failures, MAX_RETRIED_BLOCKS)):
+                for block in blocks:
+                    del failures[block]
+                self._schedule_cleanup(blocks)
 
     async def run_listings(self) -> None:
         """R16.3: find the files that workers have written to site storage after their block's cleanup."""

@@ -30,6 +30,7 @@ class Inventory(abc.ABC):
         self.admitted_until = -math.inf
         self.unswept_blocks: dict[BlockKey, None] = {}  # Accepted, and not yet compared with the manifest.
         self.unreadable_files: dict[FileRef, FileRanges] = {}  # With the read that failed.
+        self.cleanup_failures: dict[BlockKey, str] = {}  # Why a listing or a deletion failed.
         self._copies_in_flight: Counter[FileRef] = Counter()
 
     @property
@@ -67,7 +68,8 @@ class Inventory(abc.ABC):
     async def list_files(self, block: BlockKey) -> list[FileRef]: ...
 
     @abc.abstractmethod
-    async def _delete_files(self, files: list[FileRef]) -> None: ...
+    async def _delete_files(self, files: list[FileRef]) -> dict[FileRef, OSError]:
+        """Return the error of each file that remains. `list_files` still lists those."""
 
     def get_state(self, file: FileRef) -> FileState:
         """Answer from memory alone. If `is_site_wide`, an ABSENT file may exist."""
@@ -112,7 +114,8 @@ class Inventory(abc.ABC):
     async def delete_refused(self, files: Iterable[FileRef]) -> None:
         """Delete those of the stored `files` that the retention table refuses."""
         for batch in split_batches(filter(self.retention.is_refused, files), DELETE_BATCH_FILES):
-            await self._delete_files(batch)
+            for file, error in (await self._delete_files(batch)).items():
+                self.cleanup_failures[file.campaign, file.block] = str(error)
 
     async def _apply_retention(self, new_files: Sequence[FileRef]) -> None:
         """A retention update may have arrived while `new_files` were being written."""

@@ -133,8 +133,9 @@ class LocalInventory(Inventory):
             if fault == FileFault.CORRUPT:
                 await asyncio.to_thread(quarantine_file, self._disk, file)
 
-    async def _delete_files(self, files: list[FileRef]) -> None:
+    async def _delete_files(self, files: list[FileRef]) -> dict[FileRef, OSError]:
+        errors = await asyncio.to_thread(self._files.remove_files, files)
         for file in files:
-            if self._remove_file(file):
+            if file not in errors and self._remove_file(file):
                 self.count_if_revoked(file)
-        await asyncio.to_thread(self._files.remove_files, files)
+        return errors

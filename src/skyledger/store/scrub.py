@@ -29,7 +29,10 @@ async def run_scrub(inventory: Inventory, monitors: MonitorGroup, random: Random
             blocks = await inventory.list_blocks()
             random.shuffle(blocks)  # A store that restarts during each pass still covers every block.
             for group in split_batches(blocks, BATCH_BLOCKS):
-                files = [file for block in group for file in await inventory.list_files(block)]
+                files = []
+                for block in group:
+                    with suppress(OSError):  # The cleaner reports it.
+                        files += await inventory.list_files(block)
                 await _scrub_files(inventory, monitors, files)
 
 

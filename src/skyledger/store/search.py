@@ -1,5 +1,6 @@
 """Looks for files beyond their likely stores."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import product
 from typing import NamedTuple
@@ -36,9 +37,16 @@ class SearchResult:
     admitted_holders: list[str]  # The `holders` whose copies count.
 
 
-def should_search_all_stores(peers: StorePeers, *, has_silent_source: bool) -> bool:
-    """A silent source site fails every fetch, and searching after each would connect all pairs of stores."""
-    return not has_silent_source or len(peers.placements[peers.site].stores) <= SEARCH_BATCH_SIZE
+def select_searched_sites(
+    peers: StorePeers, sites: list[str], holder_sites: Collection[str] | None
+) -> list[str]:
+    """Return those of `sites` to search while a source site is silent, which fails every fetch from it.
+
+    A search of a site without the file asks all its stores, so each fetch would connect all pairs of stores.
+    """
+    if holder_sites is None or len(peers.placements[peers.site].stores) <= SEARCH_BATCH_SIZE:
+        return sites
+    return [site for site in sites if site in holder_sites]
 
 
 async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> list[SearchResult]:

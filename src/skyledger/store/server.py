@@ -9,6 +9,7 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.store import (
     CHECK_FILES,
     CHUNK_BYTES,
+    ECHO_BYTES,
     FETCH_RANGES,
     MAX_READ_BYTES,
     MAX_REQUEST_FILES,
@@ -47,6 +48,7 @@ class FileServer:
 
     def register_handlers(self, network: Network) -> None:
         network.register_handler(PING_STORE, _answer_ping)
+        network.register_handler(ECHO_BYTES, _echo_bytes)
         network.register_handler(PUT_PIECES, self._put_pieces)
         network.register_handler(REPAIR_PIECES, self._put_pieces)
         network.register_handler(READ_RANGES, self._read_ranges)
@@ -98,6 +100,10 @@ class FileServer:
 
 async def _answer_ping(_caller: Identity, _request: None) -> None:
     """Any reply shows that the store has started, and that its disk works."""
+
+
+async def _echo_bytes(_caller: Identity, data: bytes) -> bytes:
+    return data
 
 
 def validate_files(files: list[FileRef]) -> None:

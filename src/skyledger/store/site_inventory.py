@@ -279,8 +279,11 @@ class SiteInventory(Inventory):
     async def list_files(self, block: BlockKey) -> list[FileRef]:
         return await self._storage.start_read(partial(self._storage.scan_block, block))
 
-    async def _delete_files(self, files: list[FileRef]) -> None:
-        for file in files:
-            self.count_if_revoked(file)
+    async def _delete_files(self, files: list[FileRef]) -> dict[FileRef, OSError]:
         remove_files = partial(self._monitor.run_call, "sync", self._storage.remove_files)
-        await asyncio.gather(*(self._storage.start_write(partial(remove_files, [file])) for file in files))
+        writes = [self._storage.start_write(partial(remove_files, [file])) for file in files]
+        errors = {file: error for result in await asyncio.gather(*writes) for file, error in result.items()}
+        for file in files:
+            if file not in errors:
+                self.count_if_revoked(file)
+        return errors

@@ -2,7 +2,6 @@
 
 import enum
 import errno
-import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 
@@ -11,8 +10,6 @@ from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FileRanges
 from skyledger.store.container import Container, CorruptFileError
 from skyledger.system.disk import Buffer
-
-logger = logging.getLogger(__name__)
 
 _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # These errors say nothing about the file.
 
@@ -55,12 +52,15 @@ class StoredFiles:
             return _classify_error(error)
         return None
 
-    def remove_files(self, files: Sequence[FileRef]) -> None:
+    def remove_files(self, files: Sequence[FileRef]) -> dict[FileRef, OSError]:
+        """Return the error of each file that remains."""
+        errors = {}
         for file in files:
             try:
                 self._blobs.delete_blob(self._format_key(file))
             except OSError as error:
-                logger.warning("cannot remove %s: %s", file, error)
+                errors[file] = error
+        return errors
 
 
 def _classify_error(error: CorruptFileError | OSError) -> FileFault:

@@ -41,9 +41,11 @@ class BlockReplicator:
         with_inputs: bool,
     ) -> Availability:
         record = campaign.ledger.records[seal.manifest.block]
-        holders = set(record.holders or [record.owner]) - {campaign.site}
+        holder_sites = tuple(record.holders or [record.owner])
+        holders = set(holder_sites) - {campaign.site}
         sites = tuple(sorted(self._peers.list_live_sites(), key=lambda site: site not in holders))
-        files = describe_block_files(seal, FetchOptions(sites, purpose, priority), with_inputs=with_inputs)
+        options = FetchOptions(sites, purpose, priority, holder_sites=holder_sites)
+        files = describe_block_files(seal, options, with_inputs=with_inputs)
         (availability,) = await self._context.stores.ensure_block_replicas([files])
         if availability != Availability.LOST:
             self.lost_manifests.pop(seal.manifest, None)

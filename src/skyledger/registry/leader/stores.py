@@ -16,6 +16,7 @@ from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import (
+    HEARTBEAT_INTERVAL_S,
     MAX_REQUESTED_BLOCKS,
     BlockKey,
     Retention,
@@ -26,6 +27,7 @@ from skyledger.protocol.storage import (
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.storage_binding import StorageBinding
 from skyledger.registry.leader.store_incarnations import StoreIncarnations
+from skyledger.registry.leader.store_isolation import StoreIsolation
 from skyledger.registry.leader.store_list import StoreList
 from skyledger.registry.leader.traffic import TrafficCounter
 from skyledger.system.clock import get_time
@@ -90,7 +92,9 @@ class StoreMonitor:
         self._incarnations = StoreIncarnations(context)
         self.store_list = StoreList(context)
         self.traffic = TrafficCounter(context)
-        context.problem_sources.append(self._find_disk_problems)
+        self._isolation = StoreIsolation(context.site, len(self._last_report_times))
+        self._routes_reviewed_at = get_time()
+        context.problem_sources += [self._find_disk_problems, self._find_route_problems]
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
         await self.store_list.admit_store(heartbeat)
@@ -121,9 +125,12 @@ class StoreMonitor:
             self._degraded.pop(heartbeat.store, None)
         with self._context.network.busy_marker:  # A restarted store gets every block of the latest campaign.
             update = self._retention_log.get_update(heartbeat.ledger_sequence)
+        self._review_routes()
         update = msgspec.structs.replace(
             update,
             may_create_marker=may_create_marker,
+            probed_sites=self._isolation.probed_sites,
+            is_isolated=heartbeat.store in self._isolation.isolated_stores,
             admission_s=REPLACE_COPIES_AFTER_S,
             storage_generation=self._context.machine.storage_generation,
             generation_change=self._binding.advance_generation(heartbeat),
@@ -131,6 +138,24 @@ class StoreMonitor:
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
             return msgspec.structs.replace(update, blocks=update.blocks + requested)
         return update
+
+    def _review_routes(self) -> None:
+        if (now := get_time()) - self._routes_reviewed_at >= HEARTBEAT_INTERVAL_S:
+            self._routes_reviewed_at, unwritable = now, self._find_unwritable_stores()
+            routes = {
+                store: heartbeat.routes
+                for store, heartbeat in self._heartbeats.items()
+                if heartbeat.routes and store not in unwritable
+            }
+            self._isolation.update_routes(routes, now, can_store_packs=self.can_store_packs())
+
+    def _find_route_problems(self) -> Iterator[Problem]:
+        down_stores = set(self.list_down_stores())
+        for site in self._isolation.probed_sites:
+            if stores := set(self._isolation.list_failing_stores(site)) - down_stores:
+                target = "enough other stores" if site == self._context.site else "any store"
+                cause = f"{format_stores(stores)} cannot reach {target} of {site}"
+                yield Problem(ProblemKind.LINK, cause, "check those machines' firewalls, routes and MTU")
 
     def _describe_blocks(self, blocks: Sequence[BlockKey]) -> Iterator[Retention]:
         """Skip blocks that are not in this site's copy of the ledger, which may lag behind the store."""
@@ -273,4 +298,7 @@ def _find_store_problem(heartbeat: StoreHeartbeat) -> Problem | None:
     if storage and storage.versioning_failure:
         remedy = "allow the stores ListBucketVersions and DeleteObjectVersion"
         return Problem(ProblemKind.DISK, storage.versioning_failure, remedy)
+    if heartbeat.cleanup_failure:
+        remedy = "check that the store may list and delete those files; it retries by itself"
+        return Problem(ProblemKind.DISK, heartbeat.cleanup_failure, remedy)
     return None

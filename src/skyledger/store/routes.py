@@ -1,0 +1,70 @@
+"""Tests one store's routes to the stores of each site, after a call has failed or when its leader asks."""
+
+import asyncio
+import itertools
+
+from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.protocol.storage import RetentionUpdate, compute_probe_interval
+from skyledger.protocol.store import ECHO_BYTES, FIRST_BULK_LANE
+from skyledger.store.peers import CALL_TIMEOUT_S, SPARE_CANDIDATE_COUNT, StorePeers
+from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_results
+
+PROBE_BYTES = 4096  # Several segments, so that a path that drops large packets fails too.
+
+
+class RouteProber:
+    def __init__(self, name: str, network: Network, peers: StorePeers) -> None:
+        self._name = name
+        self._network = network
+        self._peers = peers
+        self._requested_sites: tuple[str, ...] = ()
+        self._is_isolated = False
+        self.routes: dict[str, bool] = {}  # By site that is being probed: the latest result.
+
+    def start(self, tasks: asyncio.TaskGroup) -> None:
+        peers = self._peers
+        position = peers.placements[peers.site].get_ring_position(self._name)
+        for site, placement in peers.placements.items():
+            if stores := [store for store in placement.rank_stores(position) if store != self._name]:
+                tasks.create_task(self._run_probes(site, stores))
+
+    def apply_update(self, update: RetentionUpdate) -> None:
+        self._requested_sites, self._is_isolated = update.probed_sites, update.is_isolated
+
+    def check_routes(self) -> None:
+        """Raise UNAVAILABLE while other stores have better routes, so that the caller tries the next one."""
+        if self._is_isolated and not all(self.routes.values()):
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._name} lacks routes that other stores have")
+
+    async def _run_probes(self, site: str, stores: list[str]) -> None:
+        """A fetch needs one store of another site, and a write `pack_copies` - 1 others of this site."""
+        cluster, own_site = self._peers.cluster, self._peers.site
+        required_count = max(1, cluster.get_pack_copies(site) - 1) if site == own_site else 1
+        interval_s = compute_probe_interval(len(cluster.sites[own_site].stores))
+        candidates, outages = itertools.cycle(stores), self._peers.health[site].outages
+        responders: list[str] = []
+        while True:
+            checked_at = get_time()
+            await asyncio.sleep(interval_s)
+            has_new_failure = any(outage.failed_at >= checked_at for outage in outages.values())
+            if self.routes.get(site, True) and not has_new_failure and site not in self._requested_sites:
+                self.routes.pop(site, None)
+                continue
+            responders = await self._list_responders(responders[:required_count])
+            if len(responders) < required_count:
+                targets = [*responders, *itertools.islice(candidates, required_count + SPARE_CANDIDATE_COUNT)]
+                responders = await self._list_responders(list(dict.fromkeys(targets)))
+            self.routes[site] = len(responders) >= required_count
+
+    async def _list_responders(self, stores: list[str]) -> list[str]:
+        return list(itertools.compress(stores, await gather_results(map(self._probe_store, stores))))
+
+    async def _probe_store(self, store: str) -> bool:
+        try:
+            await self._network.call(
+                store, ECHO_BYTES, bytes(PROBE_BYTES), timeout_s=CALL_TIMEOUT_S, lane=FIRST_BULK_LANE
+            )
+        except RpcError as error:
+            return error.code != ErrorCode.UNREACHABLE  # An overloaded store has answered (R15).
+        return True

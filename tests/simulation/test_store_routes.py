@@ -1,0 +1,59 @@
+"""A store that lacks links which the other stores of its site have stops nothing, and `status` names it."""
+
+import asyncio
+
+import pytest
+
+from skyledger.config.cluster import Role
+from skyledger.protocol.problems import ProblemKind
+from skyledger.registry.leader.store_isolation import StoreIsolation
+from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+
+
+async def list_link_problems(cluster: SimulatedCluster) -> list[str]:
+    status = await cluster.operators[WESTHAVEN].get_status()
+    return [item.cause for item in status.problem_details if item.kind == ProblemKind.LINK]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("sites", [(WESTHAVEN, NORTHMOOR), (LYRA,)], ids=["remote", "local"])
+@pytest.mark.parametrize("store", [f"lyra-store-{index}" for index in range(3)])
+def test_store_without_links_stops_no_campaign(sites: tuple[str, ...], store: str) -> None:
+    @simulate_cluster(pipeline={"job_seconds": 0.1})
+    async def run_script(cluster: SimulatedCluster) -> None:
+        for host in cluster.list_hosts(role=Role.STORE):
+            if host.site in sites and host.name != store:
+                cluster.fabric.cut_node_link(store, host.name)
+        await cluster.submit_campaign()
+        await cluster.wait_for_acceptance()
+        await cluster.publish_release()
+        await asyncio.sleep(20)
+        causes = await list_link_problems(cluster)
+        assert len(causes) == len(sites) and all(f"{store} cannot reach" in cause for cause in causes)
+        cluster.fabric.heal_all()
+        await asyncio.sleep(10)
+        assert not await list_link_problems(cluster)
+
+    run_script()
+
+
+@pytest.mark.parametrize(
+    ("routes", "expected"),
+    [
+        ({"a": {WESTHAVEN: False}, "b": {WESTHAVEN: True}}, {"a"}),
+        ({"a": {WESTHAVEN: False}, "b": {WESTHAVEN: False}}, set()),
+        ({"a": {WESTHAVEN: False}, "b": {}}, set()),
+        ({"a": {LYRA: False}, "b": {LYRA: False}}, set()),
+        ({"a": {WESTHAVEN: False, NORTHMOOR: True}, "b": {WESTHAVEN: True, NORTHMOOR: False}}, set()),
+        ({"a": {WESTHAVEN: False, NORTHMOOR: False}, "b": {WESTHAVEN: True, NORTHMOOR: False}}, {"a"}),
+    ],
+)
+def test_store_is_isolated_only_if_another_has_long_had_strictly_more_routes(routes, expected) -> None:
+    isolation = StoreIsolation(LYRA, store_count=2)
+    for now in (0, 5):
+        isolation.update_routes(routes, now, can_store_packs=True)
+        assert not isolation.isolated_stores
+    isolation.update_routes(routes, 10, can_store_packs=True)
+    assert isolation.isolated_stores == expected
