@@ -12,3 +12,5 @@ Found by an independent tester (a model) of operations, at 8314353.
 **Tests.** `tests/formats/test_reused_rows.py`, `tests/config/test_credentials.py`, `tests/config/test_redaction.py`.
 
 **Cost.** A parameter such as `mask_token` with an opaque value is now refused.
+
+A tester (a model) of this fix found that `on_missing_credentials` was refused, and that a header as a pair of strings was kept. Both are corrected.

@@ -26,3 +26,5 @@ Values such as `det5` count as detectors, and `patch` beside `tract` is refused 
 
 **Third find.** An independent tester (a model) of operations, at 8314353, excluded the wrong exposure of a campaign that 8131c54 had submitted with its own id column:
 "no stored names" was read as "no custom names". Such a campaign now takes only the commands' own names.
+
+**Fourth find.** A tester (a model) of these fixes did the same with a table that has both `visit` and `exposure`, and no `columns.id`. The campaign now also stores an id column that planning chose among several.

@@ -13,3 +13,5 @@ Found by an independent tester (a model) of clients, at 8314353.
 **Test.** `tests/tables/test_misreads.py`.
 
 **Cost.** A table with a `#` column and an empty last column is refused. The third and fourth fix change a catalog's schema.
+
+A tester (a model) of this fix found that astropy also declares raw bytes as text, so the third fix refused a column of checksums. Bytes that are not UTF-8 now stay bytes.

@@ -4,7 +4,7 @@ Found by independent testers (models) of workers and of the fleet.
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| A worker never reread `allowed_pipelines` | It copied the list at its start | It uses the reloaded cluster file | `tests/worker/test_versions.py` |
+| A worker never reread `allowed_pipelines` | It copied the list at its start | It uses the reloaded cluster file. A tester (a model) of the fix found that a removal was ignored, so a loaded pipeline is checked too | `tests/worker/test_versions.py` |
 | Preemption used an attempt | The drain was reported only with the next heartbeat | It is polled at once | `tests/worker/test_versions.py` |
 | A process pool's input copies accumulated | Each process made a directory that the job did not know | The job names the directory before its first use | `tests/pipeline/test_input_copies.py` |
 | Front ends kept departed workers | Only a refusal deletes a record, and a move sent none | The leader refuses the old poll at the old front end | `tests/registry/test_dispatch.py` |

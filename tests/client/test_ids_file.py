@@ -3,6 +3,8 @@ from dataclasses import replace
 import pytest
 
 from skyledger.client.ids_file import parse_ids_file, read_ids_file
+from skyledger.config.campaign import load_campaign
+from skyledger.plan.builder import build_plan
 from skyledger.system.errors import InputError
 from tests.simulation.settings import build_small_plan
 
@@ -120,3 +122,13 @@ def test_campaign_of_an_earlier_build_takes_only_the_commands_own_column_names(t
         parse_text(tmp_path, "frame_number,visit\n12,13", None)
     assert parse_text(tmp_path, "exposure_id,detector\n12,1", None) == ([("12", "1")], [])
     assert parse_text(tmp_path, "12 1", None) == ([("12", "1")], [])
+
+
+@pytest.mark.parametrize(("other_name", "expected"), [("exposure", {"id": "visit"}), ("seeing", {})])
+def test_plan_names_a_detected_id_column_that_has_a_rival(tmp_path, other_name, expected):
+    (tmp_path / "visits.csv").write_text(f"visit,{other_name},ra,dec\n1,2,150,-27\n")
+    (tmp_path / "campaign.toml").write_text(
+        'name = "dr1"\nexposures.path = "visits.csv"\n'
+        "camera.detector_size_deg = [0.1, 0.1]\n[pipeline.synthetic]"
+    )
+    assert build_plan(load_campaign(tmp_path / "campaign.toml")).key_columns == expected

@@ -90,6 +90,7 @@ def test_credential_in_a_campaign_file_is_described_without_its_value(line):
         'pad_token = "x"',
         'tokens = ["g", "r"]',
         "use_token = true",
+        'on_missing_credentials = "skip"',
         'pass = "second"',
         'auth = "kerberos"',
         'signature = "fringe"',

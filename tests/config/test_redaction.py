@@ -30,6 +30,7 @@ from skyledger.config.redaction import redact_credentials, redact_job_text
             "Command [b'wget', b'--password', b'hunter2'] failed",
             "Command [b'wget', b'--password', [redacted]",
         ),
+        ("sent [('AUTHORIZATION', 'Basic YW5uOmh1bnRlcg==')]", "sent [('AUTHORIZATION', [redacted]"),
         ("token=abc123", "[redacted]"),
         ("bad key\n-----BEGIN PRIVATE KEY-----\nMIIE", "bad key\n-----BEGIN PRIVATE [redacted]"),
         ("seeing = 2.1 in s3://raw/1.fits: clouds? see log #4", None),

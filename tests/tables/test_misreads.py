@@ -316,3 +316,8 @@ def test_infinity_keeps_a_column_numeric(path, cells, expected):
     path.write_text("id,seeing\n" + "".join(f"1,{cell}\n" for cell in cells.split()))
     table = read_table(path, ["id"], read_all=True)
     assert convert_to_scalars(table, table.columns[1]) == expected
+
+
+def test_bytes_that_are_not_text_stay_bytes_in_parquet(path):
+    astropy.table.Table({"checksum": np.array([b"\xff\x01"])}).write(path, format="parquet")
+    assert read_values(path) == {"checksum": [b"\xff\x01"]}

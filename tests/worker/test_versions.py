@@ -69,7 +69,7 @@ def test_pipeline_that_is_not_allowed_is_reported_until_it_is_replaced(create_si
     run_simulation(replace_pipeline())
 
 
-def test_pipeline_loads_once_the_reloaded_cluster_file_allows_it(install_pipeline):
+def test_pipeline_runs_only_while_the_reloaded_cluster_file_allows_it(install_pipeline):
     async def allow_pipeline():
         async with site.start_worker(1, is_inline=True):
             config = site.cluster.sites["lyra"]
@@ -79,6 +79,9 @@ def test_pipeline_loads_once_the_reloaded_cluster_file_allows_it(install_pipelin
             site.cluster.sites["lyra"] = config
             await asyncio.sleep(5)
             assert site.polls[-1].problem is None
+            site.cluster.sites["lyra"] = replace(config, allowed_pipelines=())
+            await asyncio.sleep(8)
+            assert "allowed_pipelines" in site.polls[-1].problem
 
     site = install_pipeline(SOURCE.format(code="old"))
     run_simulation(allow_pipeline())

@@ -221,11 +221,7 @@ class OperatorClient:
             config.shares,
             get_operator_name(),
             reuse,
-            {
-                key: name
-                for key, name in config.exposures.columns.items()
-                if key in ("id", "detector") and name
-            },
+            plan.key_columns,
             build_succession_keys(config),
         )
         return operator.SubmitRequest(spec, owners, succession, ancestry.campaign_count), contents

@@ -22,7 +22,7 @@ _SECRET_NAME = re.compile(
 _AMBIGUOUS_NAME = re.compile(r"\b(tokens?|password|secret|bearer|api key)\b|\b(auth|pass|pwd)$")
 # Switches, and the tokens of parsers and language models. Only an opaque value of these is refused.
 _ORDINARY_NAME = re.compile(
-    r"^(no|ask|use|has|is) |\b(no|ask|use) \w+$"
+    r"^(no|ask|use|has|is) |\b(no|ask|use|missing|null|max|min|per) \w+$"
     r"|\b(per|max|min|pad|bos|eos|unk|sep|cls|mask|null|missing|comment|start|end|stop) (.* )?tokens?$"
 )
 _SIGNATURE_NAME = re.compile(r"sig|.*signature|.*accesskeyid|authz?|hmac|j?sessionid|phpsessid|pass|pwd")
@@ -48,7 +48,9 @@ _CREDENTIAL_FORMATS = {
     "a GitHub token": re.compile(r"gh[pousr]_[A-Za-z0-9]{30}|github_pat_\w{20}"),
     "a GitLab token": re.compile(r"glpat-[\w-]{20}"),
     "a Rubin Science Platform token": re.compile(r"gt-[\w-]{22}\.[\w-]{22}"),
-    "an authorization header": re.compile(r"""uthorization["']?: *b?["']?\w+ +[^\s$`{"']"""),
+    "an authorization header": re.compile(
+        r"""(?:uthorization|UTHORIZATION)(?:["']?:|["'],) *b?["']?\w+ +[^\s$`{"']"""
+    ),
 }
 # In reversed text, these patterns have a literal prefix.
 _REVERSED_NAMES = re.compile(r"= *([\w.-]+)"), re.compile(r""":["']?([A-Za-z][\w-]*)""")

@@ -36,6 +36,7 @@ def plan_survey(survey: Survey, config: CampaignConfig, base: Shards | None = No
     return replace(
         plan,
         rows=survey.rows,
+        key_columns=dict(survey.key_columns),
         catalog_margin_arcsec=config.sky.catalog_margin_arcsec,
         catalog_partition_mib=config.sky.catalog_partition_mib,
     )

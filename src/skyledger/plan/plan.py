@@ -53,6 +53,7 @@ class Plan:
     rows: ExposureRows = field(default_factory=ExposureRows)
     catalog_margin_arcsec: float = DEFAULT_CATALOG_MARGIN_ARCSEC
     catalog_partition_mib: float = DEFAULT_CATALOG_PARTITION_MIB
+    key_columns: dict[str, str] = field(default_factory=dict)  # Only `CampaignSpec` stores them.
 
     @property
     def exposure_count(self) -> int:

@@ -31,7 +31,7 @@ class CampaignSpec(Message, frozen=True):
     shares: dict[str, float]
     submitted_by: str = ""
     reuse: Annotated[ReuseSpec | None, AddedIn(2)] = None
-    # `exposures.columns.id` and `.detector`, if set. None if an earlier build submitted the campaign.
+    # The id and detector columns, if configured or chosen among several. None for earlier builds.
     key_columns: Annotated[dict[str, str] | None, AddedIn(4)] = None
     succession_keys: Annotated[SuccessionKeys | None, AddedIn(4)] = None
 

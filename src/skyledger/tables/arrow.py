@@ -1,5 +1,6 @@
 """Converts between columns and Arrow tables, whose metadata may declare units, masks and a pandas index."""
 
+import contextlib
 import io
 import json
 import re
@@ -56,7 +57,9 @@ def extract_columns(table: pa.Table) -> list[Column]:
         if not _UNNAMED_INDEX.fullmatch(field.name):  # Row labels, which pandas stores only after filtering.
             declared = annotations.get(field.name, {}) | get_column_metadata(field)
             if declared.get("datatype") == "string" and pa.types.is_binary(field.type):
-                data = data.cast(pa.string())  # astropy keeps the text of a FITS file as bytes.
+                # astropy declares all bytes as text, also those of a checksum.
+                with contextlib.suppress(pa.ArrowInvalid):
+                    data = data.cast(pa.string())
             columns.append(Column(field.name, data, *(declared.get(key, "") for key in COLUMN_METADATA_KEYS)))
     return columns + indexes
 

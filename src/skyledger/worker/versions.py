@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from skyledger.pipeline.loader import Pipeline
+from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, MIN_HOLD_S
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import wait_for_event
@@ -38,12 +38,24 @@ class VersionTracker:
             if (pipeline := self.pipeline) is None:
                 await self.load_version()
                 continue
+            if not self._is_allowed(pipeline.spec):
+                reject_pipeline(pipeline)
+                self._context.poller.request_poll(0.0)
+                continue
             for environment in pipeline.environments:
                 if environment.needs_check(RELOAD_INTERVAL_S / 2) and await asyncio.to_thread(
                     environment.detect_change
                 ):
                     reject_pipeline(pipeline)
                     self._context.poller.request_poll(0.0)
+
+    def _is_allowed(self, spec: PipelineSpec) -> bool:
+        try:
+            for name, stage in spec.stages.items():
+                check_permission(name, stage, self._context.get_allowed_pipelines())
+        except InputError:
+            return False
+        return True
 
     async def load_version(self) -> None:
         """Set `pipeline` or `problem`, unless `spec` changes meanwhile."""

@@ -65,6 +65,7 @@ class Survey(NamedTuple):
     camera: Camera
     rows: ExposureRows
     table: TableSummary | None  # None for synthetic exposures.
+    key_columns: Mapping[str, str] = {}  # See `CampaignSpec`.
 
 
 def read_exposure_table(
@@ -133,7 +134,10 @@ def read_exposure_table(
     summary = TableSummary(
         str(path), table.row_count, table.row_count - kept_rows.size, names, units, tuple(kept), size_deg
     )
-    return Survey(exposures, camera, compress_rows(kept, kept_rows), summary)
+    key_columns = {key: name for key in ("id", "detector") if (name := config.columns.get(key))}
+    if len(table.find_columns([name for group in selection.COLUMN_NAMES["id"] for name in group])) > 1:
+        key_columns["id"] = columns["id"].name
+    return Survey(exposures, camera, compress_rows(kept, kept_rows), summary, key_columns)
 
 
 def _require_rotation(table: Table, columns: dict[str, Column], config: ExposuresConfig) -> None:
