@@ -35,6 +35,7 @@ class Connection:
         self._streams = (Stream(), Stream())
         self._backlogs: tuple[deque[tuple[int, Callable[[], None]]], ...] = (deque(), deque())
         self._drops_in_flight = False
+        self._is_stalled = target in fabric.nodes_without_new_connections
         self._keepalive_timer: asyncio.TimerHandle | None = None
         self.update_state()
 
@@ -54,6 +55,9 @@ class Connection:
         self.send_frame(REQUEST, 1, cancel_call)
 
     def send_frame(self, direction: int, size: int, deliver: Callable[[], None]) -> None:
+        if size > self._fabric.max_segment_bytes.get((self.client.name, self.target)[direction], size):
+            self._is_stalled = True
+            self.update_state()
         if not self.is_closed:
             self._backlogs[direction].append((size, partial(self._deliver_frame, deliver)))
             self._flush_backlog(direction)
@@ -90,6 +94,8 @@ class Connection:
 
     def _find_route(self, direction: int) -> Route | None:
         names = (self.client.name, self.target)
+        if self._is_stalled:
+            return None
         if names[0] != names[1] and not self._fabric.isolated_nodes.isdisjoint(names):
             return None
         if (

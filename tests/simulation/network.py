@@ -246,6 +246,8 @@ class SimulatedFabric:
         self.isolated_nodes: set[str] = set()
         self.cut_node_pairs: set[tuple[str, str]] = set()  # The sender and the receiver of packets.
         self.blocked_dials: set[tuple[str, str]] = set()  # The client and the server of connections.
+        self.nodes_without_new_connections: set[str] = set()  # Their established connections continue.
+        self.max_segment_bytes: dict[str, int] = {}  # By sender. A larger segment stalls its connection.
         self._random = random
         self._single_use_counter = itertools.count()
         self._connections: dict[tuple[SimulatedNetwork, str, int], Connection] = {}
@@ -318,6 +320,8 @@ class SimulatedFabric:
         self.isolated_nodes.clear()
         self.cut_node_pairs.clear()
         self.blocked_dials.clear()
+        self.nodes_without_new_connections.clear()
+        self.max_segment_bytes.clear()
         self.loss_probability = 0.0
         self.update_connections()
 

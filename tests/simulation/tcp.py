@@ -45,10 +45,13 @@ class Socket(asyncio.Transport):
         self._protocol: asyncio.Protocol | None = None
         self._context = contextvars.Context()
         self._is_closed = self._is_reading_paused = self._is_writing_paused = self._is_read_scheduled = False
+        self._is_stalled = False
         fabric.sockets[self] = None
 
     def send_segment(self, size: int, deliver: Callable[[], None]) -> None:
-        self._unsent_segments.append((SEGMENT_HEADER_BYTES + size, deliver))
+        self._is_stalled |= size > self._fabric.max_segment_bytes.get(self.endpoint.name, size)
+        if not self._is_stalled:
+            self._unsent_segments.append((SEGMENT_HEADER_BYTES + size, deliver))
         self._transmit_segments()
 
     def update_state(self) -> None:

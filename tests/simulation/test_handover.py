@@ -186,6 +186,52 @@ def test_leader_without_links_hands_over_to_a_peer_with_delayed_links():
     run_script(script, worker_count=0)
 
 
+def block_new_connections(cluster, host):
+    cluster.fabric.nodes_without_new_connections.add(host.name)
+
+
+def drop_large_segments(cluster, host):
+    cluster.fabric.max_segment_bytes[host.name] = 2500
+
+
+@pytest.mark.parametrize("has_finite_capacity", [False, pytest.param(True, marks=SLOW)])
+@pytest.mark.parametrize("group", ["registry_group", pytest.param("ledger_group", marks=SLOW)])
+@pytest.mark.parametrize(
+    "inject_fault", [drop_large_segments, pytest.param(block_new_connections, marks=SLOW)]
+)
+def test_leader_whose_heartbeats_alone_arrive_hands_over(inject_fault, group, has_finite_capacity):
+    async def script(cluster):
+        await wait_for_leaders(cluster)
+        host = cluster.find_leader(LYRA) if group == "registry_group" else find_ledger_leader(cluster)
+        inject_fault(cluster, host)
+        submission = asyncio.create_task(cluster.submit_campaign(site=WESTHAVEN))
+        await asyncio.sleep(35)
+        assert getattr(host.node, group).leader not in (None, host.name)
+        await submission
+        await cluster.wait_for_acceptance()
+        await asyncio.sleep(30)
+        terms = list_terms(cluster)
+        await asyncio.sleep(40)
+        assert list_terms(cluster) == terms
+
+    run_script(script, has_finite_capacity=has_finite_capacity)
+
+
+def block_all_new_connections(cluster):
+    for host in cluster.list_hosts(role=Role.REGISTRY):
+        block_new_connections(cluster, host)
+
+
+def drop_large_segments_of_site(cluster):
+    site = next(site for site in SITES if site != find_ledger_leader(cluster).site)
+    for host in cluster.list_hosts(site, Role.REGISTRY):
+        drop_large_segments(cluster, host)
+
+
+def drop_large_segments_of_one_store(cluster):
+    drop_large_segments(cluster, cluster.list_hosts(LYRA, Role.STORE)[0])
+
+
 def cut_remote_links_of_follower(cluster):
     site = next(site for site in SITES if site != find_ledger_leader(cluster).site)
     hosts = [
@@ -223,6 +269,9 @@ def overload_probes_of_leader(cluster):
         isolate_site_without_ledger_leader,
         pytest.param(cut_remote_links_of_follower, marks=SLOW),
         pytest.param(cut_all_store_links, marks=SLOW),
+        pytest.param(block_all_new_connections, marks=SLOW),
+        pytest.param(drop_large_segments_of_site, marks=SLOW),
+        pytest.param(drop_large_segments_of_one_store, marks=SLOW),
         pytest.param(cut_another_store_link_of_each_node, marks=SLOW),
         pytest.param(overload_probes_of_leader, marks=SLOW),
     ],

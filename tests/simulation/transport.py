@@ -163,6 +163,8 @@ class SocketFabric(SimulatedFabric):
         server.peer, client.is_client = client, True
 
         def receive_syn() -> None:
+            if node.name in self.nodes_without_new_connections:
+                return
             if (listener := self._listeners.get(node.name)) and listener.is_open:
                 server.endpoint = listener.endpoint
                 server.send_segment(0, client.is_connected.set)

@@ -5,8 +5,9 @@ order. Leadership only moves down that order, so a fault that all nodes share ca
 """
 
 import asyncio
+import itertools
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -14,8 +15,16 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.node.routes import PROBE_TIMEOUT_S, measure_routes
-from skyledger.protocol.leadership import MEASURE_FITNESS, PING_REGISTRY, TAKE_LEADERSHIP, Fitness, Handover
+from skyledger.node.routes import PROBE_TIMEOUT_S, combine_probes, measure_routes, probe_connection
+from skyledger.protocol.leadership import (
+    MEASURE_FITNESS,
+    PING_PADDED,
+    PING_REGISTRY,
+    TAKE_LEADERSHIP,
+    Fitness,
+    FitnessQuery,
+    Handover,
+)
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.leader.peers import PEER_TIMEOUT_S, POLL_INTERVAL_S
 from skyledger.system.backoff import Backoff
@@ -25,6 +34,7 @@ from skyledger.system.concurrency import gather_pair, gather_results
 logger = logging.getLogger(__name__)
 
 ROUND_INTERVAL_S = 2.0
+CONNECTION_PROBE_ROUNDS = 2  # Every so many rounds, a leader connects to one local and one remote target.
 COMPARED_ROUND_COUNT = 2  # They follow the round in which the leader has found its deficit.
 SHARED_DEFICIT_INTERVAL_S = 10.0  # Between comparisons, while no peer is fitter and nothing changes.
 CALL_TIMEOUT_S = PROBE_TIMEOUT_S + 2.0
@@ -72,17 +82,20 @@ class LeadershipMonitor:
         stores = [] if group is ledger_group else cluster.list_nodes(self._site, Role.STORE)
         self._stores = stores[:: 1 + len(stores) // MAX_PROBED_STORES]
         self._targets = [*cluster.list_registry_nodes(cluster.sites), *self._stores]
+        self._other_targets = [target for target in self._targets if target != node]
         self._backoff = Backoff(*RETRY_RANGE_S)
         self._failed_successor: str | None = None
         self._round_started_at = get_time()
 
     async def run(self) -> None:
         shared_deficit, compared_at = DeficitPair(), get_time()
-        while True:
+        for sample in self._iterate_connection_samples():
             await self._wait_for_next_round()
             if self.group.leader != self._node:  # `is_leader` would omit a leader that is not a voter.
                 continue
-            term, fitness = self.group.term, await self.measure_fitness()
+            term, fitness = self.group.term, await self.measure_fitness(sample)
+            if fitness.connection_failures:
+                fitness = await self.measure_fitness(self._other_targets)
             deficit = _compute_deficit_pair(self._compute_min_deficit, [fitness])
             is_due = deficit != shared_deficit or get_time() > compared_at + SHARED_DEFICIT_INTERVAL_S
             if any(deficit.on_fast_routes) and is_due:
@@ -91,10 +104,17 @@ class LeadershipMonitor:
                 compared_at = get_time()
             shared_deficit = deficit
 
-    async def measure_fitness(self) -> Fitness:
-        targets = [target for target in self._targets if target != self._node]
-        probes, loop_delay_s = await measure_routes(self._network, self._node, targets)
+    async def answer_query(self, query: FitnessQuery) -> Fitness:
+        return await self.measure_fitness(self._other_targets if query.probes_connections else ())
+
+    async def measure_fitness(self, connection_targets: Sequence[str]) -> Fitness:
+        (probes, loop_delay_s), connections = await gather_pair(
+            measure_routes(self._network, self._node, self._other_targets),
+            gather_results(probe_connection(self._network, self._node, each) for each in connection_targets),
+        )
         routes = {target: probe.is_reachable for target, probe in probes.items()} | {self._node: True}
+        for target, can_connect in zip(connection_targets, connections, strict=True):
+            routes[target] = combine_probes(probes[target], can_connect)
         return Fitness(
             self._find_fault(),
             [target for target, is_reachable in routes.items() if is_reachable],
@@ -102,12 +122,15 @@ class LeadershipMonitor:
             self._ledger_group.leader,
             {target: probe.duration_s for target, probe in probes.items()},
             loop_delay_s,
+            [each for each in connection_targets if probes[each].is_reachable and routes[each] is False],
         )
 
     async def check_election(self, _caller: Identity, _request: None) -> bool:
         """Return whether this node and the peers that it exchanges messages with can elect a leader."""
-        peers = self.group.peers
-        replies = zip(peers, await gather_results(map(self._poll_peer, peers)), strict=True)
+        peers, query = self.group.peers, FitnessQuery(self.group.name, probes_connections=False)
+        replies = zip(
+            peers, await gather_results(self._poll_peer(peer, query) for peer in peers), strict=True
+        )
         voters = [
             peer
             for peer, fitness in replies
@@ -116,6 +139,14 @@ class LeadershipMonitor:
         is_majority = 2 * (len(voters) + 1) > len(peers) + 1
         return is_majority and not self._find_fault() and self.group.leader not in voters
 
+    def _iterate_connection_samples(self) -> Iterator[Sequence[str]]:
+        """Yield each round's targets of `probe_connection`, which costs too much to call for all of them."""
+        local = [target for target in self._other_targets if self._cluster.nodes[target].site == self._site]
+        remote = [target for target in self._other_targets if target not in local]
+        for index in itertools.count():
+            yield from [()] * (CONNECTION_PROBE_ROUNDS - 1)
+            yield [targets[index % len(targets)] for targets in (local, remote) if targets]
+
     def _find_fault(self) -> str | None:
         return self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter")
 
@@ -123,10 +154,12 @@ class LeadershipMonitor:
         """Return the fittest peer whose worst round was better than this node's best."""
         own_rounds, peer_rounds = [first_fitness], {peer: list[Fitness]() for peer in self.group.peers}
         deficits: dict[str, DeficitPair] = {}
-        for _ in range(COMPARED_ROUND_COUNT):
+        for index in range(COMPARED_ROUND_COUNT):
             await self._wait_for_next_round()
-            polls = gather_results(map(self._poll_peer, peer_rounds))
-            fitness, replies = await gather_pair(self.measure_fitness(), polls)
+            # A successor must pass every probe, or it could hand back. A shared deficit ends in round 0.
+            query = FitnessQuery(self.group.name, index > 0 or bool(first_fitness.connection_failures))
+            polls = gather_results([self._poll_peer(peer, query) for peer in peer_rounds])
+            fitness, replies = await gather_pair(self.answer_query(query), polls)
             own_rounds.append(fitness)
             own_deficit, deficits = _compute_deficit_pair(self._compute_min_deficit, own_rounds), {}
             for (peer, rounds), reply in zip(peer_rounds.items(), replies, strict=True):
@@ -143,14 +176,16 @@ class LeadershipMonitor:
         await asyncio.sleep(self._round_started_at + ROUND_INTERVAL_S - get_time())
         self._round_started_at = get_time()
 
-    async def _poll_peer(self, peer: str) -> Fitness | None:
+    async def _poll_peer(self, peer: str, query: FitnessQuery) -> Fitness | None:
         with suppress(RpcError):
-            return await self._network.call(peer, MEASURE_FITNESS, self.group.name, timeout_s=CALL_TIMEOUT_S)
+            return await self._network.call(peer, MEASURE_FITNESS, query, timeout_s=CALL_TIMEOUT_S)
         return None
 
     async def _hand_over(self, term: int, successor: str, fitness: Fitness) -> None:
         name, nodes = self.group.name, ", ".join(_list_unusable_nodes(fitness)) or "a leader of the ledger"
         cause = fitness.fault or f"it cannot reach {nodes} within {SLOW_PROBE_S:g} s"
+        if fitness.connection_failures:
+            cause += "; new connections or large segments fail, so check its firewall and its MTU"
         logger.warning("%s: %s hands over to %s, because %s", name, self._node, successor, cause)
         try:
             await self.group.transfer_leadership(
@@ -233,15 +268,16 @@ def register_leadership_handlers(
                 return monitor
         raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} has no member of Raft group {name!r}")
 
-    async def answer_ping(_caller: Identity, _request: None) -> None:
+    async def answer_ping(_caller: Identity, _request: object) -> None:
         pass
 
-    async def measure_fitness(caller: Identity, name: str) -> Fitness:
-        return await get_monitor(caller, name).measure_fitness()
+    async def measure_fitness(caller: Identity, query: FitnessQuery) -> Fitness:
+        return await get_monitor(caller, query.group).answer_query(query)
 
     async def take_leadership(caller: Identity, handover: Handover) -> None:
         await get_monitor(caller, handover.group).group.take_leadership(handover.term)
 
     network.register_handler(PING_REGISTRY, answer_ping)
+    network.register_handler(PING_PADDED, answer_ping)
     network.register_handler(MEASURE_FITNESS, measure_fitness)
     network.register_handler(TAKE_LEADERSHIP, take_leadership)

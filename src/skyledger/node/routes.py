@@ -6,14 +6,28 @@ from functools import partial
 from typing import NamedTuple
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.protocol.leadership import PING_REGISTRY, PING_STORE, PROBE_ROUTE, PROBE_STORES, StoreProbe
+from skyledger.net.rpc import SINGLE_USE_LANE, ErrorCode, Identity, Network, RpcError
+from skyledger.protocol.leadership import (
+    PING_PADDED,
+    PING_REGISTRY,
+    PING_STORE,
+    PROBE_CONNECTION,
+    PROBE_ROUTE,
+    PROBE_STORES,
+    ConnectionProbe,
+    StoreProbe,
+)
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_pair, gather_results
 
 PING_TIMEOUT_S = 3.0
 PROBE_TIMEOUT_S = 5.0
 LOOP_SAMPLE_INTERVAL_S = 0.05
+PADDING = bytes(10_000)  # Exceeds a jumbo frame.
+PADDED_PING_TIMEOUT_S = 4.0
+# With two handshakes, PROBE_CONNECTION takes three times as long as PROBE_ROUTE. Its failure is a fault if
+# that took at most the first of these, and is expected above the second. The gap keeps jitter from electing.
+CONCLUSIVE_PROBE_S, INCONCLUSIVE_PROBE_S = 0.8, 1.5
 
 
 class ProbeResult(NamedTuple):
@@ -22,10 +36,23 @@ class ProbeResult(NamedTuple):
 
 
 def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
-    async def ping_caller(caller: Identity, node: str) -> bool | None:
-        """An error is not passed on, because the caller would record it as this node's outage."""
+    def check_node(caller: Identity, node: str) -> None:
         if node not in cluster.list_nodes(caller.site, caller.role):
             raise RpcError(ErrorCode.INVALID, f"{node!r} is not a {caller.role} node of site {caller.site}")
+
+    async def connect_to_caller(caller: Identity, probe: ConnectionProbe) -> bool | None:
+        check_node(caller, probe.source)
+        try:
+            await network.call(
+                probe.source, PING_PADDED, PADDING, timeout_s=PADDED_PING_TIMEOUT_S, lane=SINGLE_USE_LANE
+            )
+        except RpcError as error:
+            return _classify_connection_error(error)
+        return True
+
+    async def ping_caller(caller: Identity, node: str) -> bool | None:
+        """An error is not passed on, because the caller would record it as this node's outage."""
+        check_node(caller, node)
         method = PING_STORE if caller.role is Role.STORE else PING_REGISTRY
         try:
             await network.call(node, method, None, timeout_s=PING_TIMEOUT_S)
@@ -45,6 +72,7 @@ def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
         return any(results) or (None if None in results else False)
 
     network.register_handler(PROBE_ROUTE, ping_caller)
+    network.register_handler(PROBE_CONNECTION, connect_to_caller)
     if network.identity.role is Role.STORE:
         network.register_handler(PING_STORE, answer_ping)
         network.register_handler(PROBE_STORES, probe_stores)
@@ -77,6 +105,32 @@ async def probe_route(network: Network, node: str, target: str) -> bool | None:
         return await network.call(target, PROBE_ROUTE, node, timeout_s=PROBE_TIMEOUT_S)
     except RpcError as error:
         return _classify_error(error)
+
+
+async def probe_connection(network: Network, node: str, target: str) -> bool | None:
+    """Return whether `node` and `target` can each open a connection to the other, and send it large segments.
+
+    `probe_route` misses a full connection table and an MTU black hole, because it reuses a connection.
+    """
+    try:
+        request = ConnectionProbe(node, PADDING)
+        return await network.call(
+            target, PROBE_CONNECTION, request, timeout_s=PROBE_TIMEOUT_S, lane=SINGLE_USE_LANE
+        )
+    except RpcError as error:
+        return _classify_connection_error(error)
+
+
+def combine_probes(route: ProbeResult, can_connect: bool | None) -> bool | None:
+    """Return whether a target is reachable, given the concurrent result of `probe_connection`."""
+    if can_connect or not route.is_reachable or route.duration_s > INCONCLUSIVE_PROBE_S:
+        return route.is_reachable
+    return can_connect if route.duration_s <= CONCLUSIVE_PROBE_S else None
+
+
+def _classify_connection_error(error: RpcError) -> bool | None:
+    """A stalled connection gives EXPIRED, because the target's other connections still answer."""
+    return False if error.code in (ErrorCode.UNREACHABLE, ErrorCode.EXPIRED) else None
 
 
 def _classify_error(error: RpcError) -> bool | None:

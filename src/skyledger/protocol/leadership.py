@@ -19,6 +19,17 @@ class Fitness(Message, frozen=True):
     ledger_leader: str | None  # The node that its replica of the ledger follows.
     probe_durations_s: dict[str, float]  # By target.
     loop_delay_s: float  # The part of a duration that the node's own load can have caused.
+    connection_failures: list[str] = []  # The `unreachable_nodes` that only PROBE_CONNECTION has found.
+
+
+class FitnessQuery(Message, frozen=True):
+    group: str
+    probes_connections: bool  # Whether to call PROBE_CONNECTION too.
+
+
+class ConnectionProbe(Message, frozen=True):
+    source: str
+    padding: bytes
 
 
 class StoreProbe(Message, frozen=True):
@@ -54,7 +65,21 @@ PING_STORE: Method[None, None] = Method(
 PING_REGISTRY: Method[None, None] = Method(
     "leadership.ping", NoneType, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY
 )
-MEASURE_FITNESS = Method("leadership.measure", str, Fitness, _REGISTRY, _REGISTRY, is_cancellable=True)
+# Like PROBE_ROUTE and PING_REGISTRY, but each on a new connection and with a full-sized segment.
+PROBE_CONNECTION = Method(
+    "leadership.probe_connection",
+    ConnectionProbe,
+    cast(type[bool | None], bool | None),
+    _REGISTRY,
+    _REGISTRY,
+    is_cancellable=True,
+)
+PING_PADDED: Method[bytes, None] = Method(
+    "leadership.ping_padded", bytes, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY
+)
+MEASURE_FITNESS = Method(
+    "leadership.measure", FitnessQuery, Fitness, _REGISTRY, _REGISTRY, is_cancellable=True
+)
 # The target replies whether its site's registry lacks a leader, and has a connected majority without faults.
 CHECK_ELECTION: Method[None, bool] = Method(
     "leadership.check_election", NoneType, bool, remote_roles=_REGISTRY, is_cancellable=True

@@ -156,7 +156,8 @@ class RaftGroup(Generic[ResultT]):
     async def transfer_leadership(self, successor: str, notify: Callable[[], Awaitable[None]]) -> None:
         """Return once `successor` leads. `notify` makes it call `take_leadership`.
 
-        Proposals are refused meanwhile. After `TimeoutError` or `RpcError`, this node may still lead.
+        Proposals are refused meanwhile. After `TimeoutError` or `RpcError`, this node may still lead,
+        unless it can commit nothing. Its peers then elect one of them without its uncommitted entries.
         """
         core = self._driver.core
         if (role := core.leader) is None:
@@ -164,8 +165,7 @@ class RaftGroup(Generic[ResultT]):
         timeout_s = TRANSFER_TIMEOUTS * core.state.timing.election_timeout_s
         self._transferring_role = role
         try:
-            async with asyncio.timeout(timeout_s):
-                await self._driver.wait_until(lambda: role.has_whole_log(successor))
+            await self._wait_for_whole_log(role, successor, timeout_s)
             core.postpone_candidacy()
             async with asyncio.timeout(timeout_s):
                 await notify()
@@ -250,6 +250,22 @@ class RaftGroup(Generic[ResultT]):
     @property
     def _log(self) -> Log:
         return self._driver.core.state.log
+
+    async def _wait_for_whole_log(self, role: Leader, successor: str, timeout_s: float) -> None:
+        core = self._driver.core
+        commit_index, last_index = core.state.commit_index, self._log.last_index
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._driver.wait_until(lambda: role.has_whole_log(successor))
+        except TimeoutError:
+            if core.leader is role and commit_index == core.state.commit_index < last_index:
+                logger.warning(
+                    "%s: stepping down, because no entry was committed in %g s", self.name, timeout_s
+                )
+                core.step_down()
+                core.postpone_candidacy()
+                self._driver.notify_change()
+            raise
 
     def _require_leadership(self) -> Leader:
         role = self._driver.core.leader
