@@ -1,9 +1,13 @@
+import asyncio
+import contextlib
 import random
 
 import pytest
 
-from skyledger.config.cluster import Role
-from skyledger.net.rpc import FIRST_DETOUR_LANE, ErrorCode, Identity
+from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role
+from skyledger.config.hosts import split_address
+from skyledger.net.rpc import FIRST_DETOUR_LANE, SINGLE_USE_LANE, ErrorCode, Identity, RpcError
+from skyledger.testbed.ports import reserve_address
 from tests.net.harness import NOTIFY, WAIT, expect_error, run_on_loop, wait_until
 
 DIRECT_HOP = ("a-store-0", "b-store-0")
@@ -61,3 +65,27 @@ async def test_stopped_relay_is_replaced(harness, short_timeouts):
     with expect_error(ErrorCode.UNREACHABLE):
         await call
     await client.check_echo("b-store-0")
+
+
+@run_on_loop
+async def test_traffic_is_relayed_if_a_firewall_rejects_connections(harness, short_timeouts):
+    async def reject_connection(reader, writer):
+        with (
+            contextlib.closing(writer),
+            contextlib.suppress(asyncio.IncompleteReadError),
+        ):  # A cancelled dial.
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.1 502 Bad Gateway\r\n\r\n")  # A proxy's report of ECONNREFUSED.
+
+    address = harness.stack.enter_context(reserve_address())
+    firewall = await asyncio.start_server(reject_connection, *split_address(address))
+    harness.stack.callback(firewall.close)
+    other_proxies = [proxy for proxy in harness.cluster.proxies if "c" in proxy.sites]
+    harness.cluster = ClusterConfig(harness.cluster.sites, (ProxyConfig(("a", "b"), address), *other_proxies))
+    client, *_ = await harness.start_processes("a-store-0", "b-store-0", "c-store-0", "c-store-1")
+    for _ in range(10):  # The first calls may fail while the client detects the fault.
+        with contextlib.suppress(RpcError):
+            await client.check_echo("b-store-0")
+        await asyncio.sleep(0.3)
+    await client.check_echo("b-store-0")
+    await client.check_echo("b-store-0", lane=SINGLE_USE_LANE)  # Later dials wait for the relay.

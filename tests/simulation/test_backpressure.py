@@ -6,8 +6,8 @@ import pytest
 
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
-from skyledger.net.limiter import Limiter
-from skyledger.net.rpc import ErrorCode
+from skyledger.net.limiter import MAX_ADMITTED_BYTES, Limiter
+from skyledger.net.rpc import ErrorCode, TrafficClass
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.store import PUT_PIECES
 from skyledger.raft.group import RaftGroup
@@ -78,6 +78,30 @@ def test_a_slow_leader_withholds_leases(monkeypatch, max_logged_row_bytes) -> No
         assert cause.startswith(f"the registry leader {cluster.find_leader(LYRA).name} is overloaded")
         may_commit.set()
         await check_recovery(cluster)
+
+    run_script()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("max_logged_row_bytes", [0, 1 << 20], ids=["spooled", "logged"])
+def test_full_queues_of_the_registry_withhold_leases(max_logged_row_bytes) -> None:
+    @simulate_cluster(max_logged_row_bytes=max_logged_row_bytes, **SETTINGS)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await start_jobs(cluster)
+        leader = cluster.find_leader(LYRA)
+        term = leader.node.registry_group.term
+        queues = [
+            cluster.fabric.endpoints[host.name].limiter.get_queue(TrafficClass.REPORT)
+            for host in cluster.list_hosts(LYRA, Role.REGISTRY)
+        ]
+        permits = [queue.reserve_permits(MAX_ADMITTED_BYTES, 1) for queue in queues]
+        await asyncio.sleep(60)
+        assert any(queue.has_refused_callers for queue in queues)
+        assert (await cluster.operators[LYRA].get_status()).done_job_count == 0
+        for queue, item in zip(queues, permits, strict=True):
+            queue.release_permits(item)
+        await check_recovery(cluster)
+        assert leader.node.registry_group.term == term
 
     run_script()
 

@@ -11,7 +11,7 @@ from skyledger.net import liveness
 from skyledger.net.dialer import Dialer
 from skyledger.net.outbound import MAX_QUEUED_BYTES, OutboundConnection, build_unreachable_error
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.net.sockets import DialError
+from skyledger.net.sockets import DialError, TcpRefusalError
 from skyledger.net.tasks import TaskSet
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
@@ -48,6 +48,7 @@ class Channel:
     """Races a direct dial against a delayed relayed dial, unless `is_detour` forces the relay.
 
     If the relayed dial wins, the direct dial continues, and its connection replaces the relayed one.
+    A direct refusal fails the callers at once, but only the relay's shows that the target is stopped.
     """
 
     def __init__(self, dialer: Dialer, tasks: TaskSet, target: Node, *, is_detour: bool) -> None:
@@ -61,6 +62,7 @@ class Channel:
         self._dial_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._backlog = MessageBacklog()
         self._failure_reason = ""
+        self._is_refused = False  # The latest direct dial got a TCP refusal.
         self._retry_at = self._overloaded_until = -math.inf
         self._overload_backoff = Backoff(*OVERLOAD_BACKOFF_RANGE_S)
         self._open_connections: list[OutboundConnection] = []  # Includes replaced ones that are draining.
@@ -113,10 +115,11 @@ class Channel:
         """Return whether a dial is in progress, which it is not during the back-off."""
         if not self._dials and get_time() >= self._retry_at:
             self._failure_reason = "no response to connection attempts"
-            self._dial_ended = asyncio.get_running_loop().create_future()
+            self._dial_ended, self._is_refused = asyncio.get_running_loop().create_future(), False
             self._dials.append(self._tasks.start_task(self._dial_route(self._via_site, 0)))
             if self._fallback_site is not None:
-                delay_ticks = 0 if self._health.is_suspected else RELAY_DELAY_TICKS
+                is_suspected = self._health.is_suspected or self._health.is_firewalled
+                delay_ticks = 0 if is_suspected else RELAY_DELAY_TICKS
                 self._dials.append(self._tasks.start_task(self._dial_route(self._fallback_site, delay_ticks)))
         return bool(self._dials)
 
@@ -140,19 +143,33 @@ class Channel:
                 connection = await self._dialer.dial_target(self._target, via_site)
             except DialError as error:
                 is_idle = get_time() - self.used_at > DIAL_IDLE_TIMEOUT_S
-                if self.connection is None and (error.is_refusal or is_idle or self._fallback_site is None):
+                may_be_firewall = isinstance(error, TcpRefusalError) and self._fallback_site is not None
+                is_final = error.is_refusal and not may_be_firewall
+                self._health.is_firewalled &= not is_final
+                if self.connection is None and (is_final or is_idle or self._fallback_site is None):
                     self._record_failure(str(error), backoff_s=random.uniform(*BACKOFF_RANGE_S))
                     if error.is_overload:
                         self._retry_at += self._overload_backoff.record_failure()
                         self._overloaded_until = self._retry_at
                     return
                 self._failure_reason = str(error)
-                await asyncio.sleep(liveness.TICK_S)
+                if via_site is None:
+                    self._is_refused = may_be_firewall
+                elif self._is_refused:
+                    self._health.is_firewalled = False
+                fails_callers = (
+                    self._is_refused and self.connection is None and not self._health.is_firewalled
+                )
+                if fails_callers:
+                    self._wake_callers()
+                is_backoff = fails_callers and via_site is None
+                await asyncio.sleep(random.uniform(*BACKOFF_RANGE_S) if is_backoff else liveness.TICK_S)
             else:
                 self._adopt_connection(connection, is_fallback=via_site != self._via_site)
                 return
 
     def _adopt_connection(self, connection: OutboundConnection, *, is_fallback: bool) -> None:
+        self._health.is_firewalled = is_fallback and self._is_refused
         if is_fallback:
             logger.info("connected to %s through site %s", self._target.name, self._fallback_site)
         else:

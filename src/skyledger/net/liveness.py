@@ -43,6 +43,7 @@ class PathHealth:
     def __init__(self, start_probe: Callable[[], None] = lambda: None) -> None:
         self.start_probe = start_probe
         self.is_probing = False
+        self.is_firewalled = False  # This route has refused a connection that a relay then made.
         self.busy_at = -math.inf  # When the target last reported that it is busy.
         self.received_at = -math.inf
         self._timed_out_at: float | None = None

@@ -22,6 +22,13 @@ class DialError(Exception):
         self.is_refusal = is_refusal
 
 
+class TcpRefusalError(DialError):
+    """Usually the target is stopped, but a firewall on the route can send the same refusal."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message, is_refusal=True)
+
+
 class Connector:
     def __init__(self, cluster: ClusterConfig, site: str, name: str) -> None:
         self._cluster = cluster
@@ -70,8 +77,10 @@ class Connector:
         loop = asyncio.get_running_loop()
         try:  # Both asyncio and uvloop set TCP_NODELAY.
             transport, _ = await loop.create_connection(asyncio.Protocol, target.host, target.port)
+        except ConnectionError as error:
+            raise TcpRefusalError(str(error)) from error
         except (OSError, UnicodeError) as error:
-            raise DialError(str(error), is_refusal=isinstance(error, ConnectionError)) from error
+            raise DialError(str(error)) from error
         return transport
 
     async def _connect_through_proxy(self, target: Node, proxy_address: str) -> asyncio.Transport:
@@ -88,7 +97,7 @@ class Connector:
             status = match[1] if (match := _STATUS_LINE.match(response.data)) else None
             if status != b"200" or not response.data.endswith(b"\r\n\r\n"):
                 message = f"proxy {proxy_address} answered {response.data[:80].strip()!r}"
-                raise DialError(message, is_refusal=status == b"502")
+                raise TcpRefusalError(message) if status == b"502" else DialError(message)
         except BaseException:
             transport.abort()
             raise

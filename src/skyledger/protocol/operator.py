@@ -20,7 +20,8 @@ CampaignState = Literal[
     "none", "running", "paused", "blocked", "complete", "published", "cancelled", "superseded"
 ]
 CLOSED_STATES = ("published", "cancelled", "superseded")
-Route = Literal["direct", "relayed", "down"]  # "relayed": through the third site.
+# "slow": connected, but the replies are late. "relayed": through the third site.
+Route = Literal["direct", "slow", "relayed", "down"]
 FollowerLags = dict[str, dict[str, int]]  # Committed entries that a follower lacks, by Raft group and node.
 
 

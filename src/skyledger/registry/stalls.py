@@ -160,6 +160,13 @@ def _find_broken_links(status: Status) -> Iterator[_Condition]:
                 ProblemKind.LINK, cause, "restore it; `skyledger cluster check` tests each link"
             )
             yield _Condition(("link", pair), OUTAGE_TIMEOUT_S, problem)
+    for pair in itertools.combinations(status.sites, 2):
+        if status.get_route(*pair) == "slow":
+            cause = f"the link between {' and '.join(pair)} is connected, but its replies are late"
+            problem = Problem(
+                ProblemKind.LINK, cause, "if it is saturated, set `link_mbit_s` below its capacity"
+            )
+            yield _Condition(("slow link", pair), OUTAGE_TIMEOUT_S, problem)
 
 
 def _find_stalled_blocks(status: Status, name: str, activity: Activity) -> Iterator[_Condition]:

@@ -3,7 +3,7 @@
 import { createElement, createSiteLabel, createTable, createText, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 
-const ROUTE_CLASSES = { direct: "good", relayed: "warning", down: "error" };
+const ROUTE_CLASSES = { direct: "good", slow: "warning", relayed: "warning", down: "error" };
 
 // A figure is as old as the last report of its site, which for a link is the target.
 function markStale(site, text) {

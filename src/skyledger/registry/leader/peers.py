@@ -37,6 +37,7 @@ class Peers:
         }
         self._leaders = {site: context.cluster.list_nodes(site, Role.REGISTRY)[0] for site in self._reports}
         self._answered_at = dict.fromkeys(self._reports, float("-inf"))
+        self._connected_nodes: set[str] = set()  # Their latest poll had a report, or expired while connected.
         self._elections = {site: ElectionMonitor(context, site) for site in self._reports}
         self.reports_received: EventSource[()] = EventSource()
 
@@ -64,7 +65,7 @@ class Peers:
 
     def get_route(self, site: str) -> Route:
         if not self.is_live(site) or get_time() - self._answered_at[site] > POLL_TIMEOUT_S:
-            return "down"
+            return "slow" if self._leaders[site] in self._connected_nodes else "down"
         return "relayed" if self._context.network.is_rerouted(self._leaders[site], CONTROL_LANE) else "direct"
 
     def get_reports(self) -> dict[str, AgedReport]:
@@ -114,9 +115,11 @@ class Peers:
         try:
             aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
         except RpcError as error:
+            (self._connected_nodes.add if error.is_overload else self._connected_nodes.discard)(node)
             if error.code == ErrorCode.NOT_LEADER and not self.is_live(site):
                 self._elections[site].record_not_leader(node)
             raise
+        self._connected_nodes.add(node)
         self._leaders[site], self._answered_at[site] = node, get_time()
         for aged in aged_reports:
             subject, reported_at = aged.report.site, sent_at - aged.age_s
