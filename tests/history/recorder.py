@@ -200,7 +200,7 @@ def _describe_request(request: object) -> dict[str, Any]:
         case control.CommitAction():
             return {"campaign": request.campaign, **_describe_action(request.record)}
         case SitePause():
-            return {"is_paused": request.is_paused}
+            return {"is_paused": request.is_paused, "reason": request.reason}
     return {}
 
 

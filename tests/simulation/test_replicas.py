@@ -88,11 +88,12 @@ async def stop_stores_of_two_sites(cluster):
 @simulate_cluster()
 async def test_shortage_is_reported_across_a_failover_until_the_stores_return(cluster):
     hosts = await stop_stores_of_two_sites(cluster)
-    for site in SITES:
-        cluster.find_leader(site).kill()
+    leaders = [cluster.find_leader(site) for site in SITES]
+    for leader in leaders:
+        leader.kill()
     await asyncio.sleep(5)
     await wait_for_problems(cluster, "release dr1 is short of copies", "the stores of westhaven")
-    for host in hosts:
+    for host in (*hosts, *leaders):  # A registry node that is down is a problem too.
         host.start()
     await wait_for_problems(cluster)
 

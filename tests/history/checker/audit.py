@@ -14,12 +14,15 @@ LEDGER_EVENTS = ("submit", "rejoin", PUBLICATION)
 def check_command_outcomes(history: History, _release: Release) -> Iterator[str]:
     """However often it was sent, a command is logged at most once, and never if it was refused."""
     log = ActionLog(history)
-    local_counts = Counter(
-        "pause_local" if call.request.data["is_paused"] else "resume_local"
-        for call in history.calls["site.pause"]
+    local_requests = [call.request.data for call in history.calls["site.pause"]]
+    local_counts = Counter({request["reason"] for request in local_requests if request.get("reason")})
+    local_counts.update(  # Without a reason, a repeated request looks like another command.
+        "pause_local" if request["is_paused"] else "resume_local"
+        for request in local_requests
+        if not request.get("reason")
     )
     for entry, count in Counter(log.entries).items():
-        if count <= local_counts[entry]:  # These commands have no reason that would identify them.
+        if count <= local_counts[entry]:
             continue
         if count > 1 and entry != "rejoin":
             yield f"the audit log has {entry!r} {count} times"

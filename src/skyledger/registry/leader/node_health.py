@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from functools import partial
 
+from msgspec.structs import replace
+
 from skyledger.config.cluster import Role
 from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS, FollowerLags, NodeStatus
@@ -57,7 +59,10 @@ class NodeHealthMonitor:
         status = await attempt_step(
             lambda: self._network.call(node, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
         )
-        self._statuses.pop(node, None)
+        previous = self._statuses.pop(node, None)
+        # At a cluster's start, every node joins the ledger a moment after its registry.
+        if status and previous and not (status.ledger.is_voter or previous.ledger.is_voter):
+            status = replace(status, is_restoring=True)
         if status:
             self._statuses[node], self._last_report_times[node] = status, get_time()
             self._unanswered_nodes.discard(node)
@@ -85,7 +90,7 @@ class NodeHealthMonitor:
         restoring_nodes = self._unanswered_nodes.difference(registries).union(
             node
             for node, status in self._statuses.items()
-            if status.is_restoring or not (status.registry.is_voter and status.ledger.is_voter)
+            if status.is_restoring or not status.registry.is_voter
         )
         if restoring_nodes:
             yield Problem(
