@@ -5,7 +5,8 @@ and replacing the next disk revoked 1,505 done jobs. The fix of 1.4 had covered 
 
 **Cause.** A blank node's log catches up before its spool, so its lag is 0 while it is no voter. No problem source read that.
 
-**Fix.** The leader reports a `repair` problem for each registry node that is no voter in both groups, is verifying or restoring spool files, or missed the last poll.
+**Fix.** The leader reports a `repair` problem for each registry node that is no voter in both groups, is verifying or restoring spool files, or does not answer, once that has lasted 2 s.
+Without that delay, every new cluster showed the problem for 3 s.
 
 **Test.** `tests/simulation/test_spool.py`.
 

@@ -3,8 +3,6 @@
 from collections.abc import Iterator
 from functools import partial
 
-from msgspec.structs import replace
-
 from skyledger.config.cluster import Role
 from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS, FollowerLags, NodeStatus
@@ -15,6 +13,8 @@ from skyledger.registry.leader.stores import StoreMonitor, format_stores
 from skyledger.system.clock import get_time
 
 POLL_INTERVAL_S = 2.0
+UNREADY_POLL_INTERVAL_S = 0.5
+UNREADY_TIMEOUT_S = 2.0  # The nodes of a starting cluster join the ledger sooner.
 POLL_TIMEOUT_S = 4.0
 SILENCE_TIMEOUT_S = 30.0  # A restart is shorter.
 FRONT_END_TIMEOUT_S = 10.0  # Counted from the end of its session.
@@ -34,7 +34,7 @@ class NodeHealthMonitor:
         )
         self._network = context.network
         self._statuses: dict[str, NodeStatus] = {}  # Has only the nodes that answered the last poll.
-        self._unanswered_nodes: set[str] = set()  # The others, once they have been polled.
+        self._unready_since: dict[str, float] = {}  # The nodes that are down, or restoring their data.
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
@@ -59,16 +59,14 @@ class NodeHealthMonitor:
         status = await attempt_step(
             lambda: self._network.call(node, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
         )
-        previous = self._statuses.pop(node, None)
-        # At a cluster's start, every node joins the ledger a moment after its registry.
-        if status and previous and not (status.ledger.is_voter or previous.ledger.is_voter):
-            status = replace(status, is_restoring=True)
+        self._statuses.pop(node, None)
         if status:
             self._statuses[node], self._last_report_times[node] = status, get_time()
-            self._unanswered_nodes.discard(node)
-        else:
-            self._unanswered_nodes.add(node)
-        return POLL_INTERVAL_S
+        if status and status.registry.is_voter and status.ledger.is_voter and not status.is_restoring:
+            self._unready_since.pop(node, None)
+            return POLL_INTERVAL_S
+        self._unready_since.setdefault(node, get_time())
+        return UNREADY_POLL_INTERVAL_S
 
     def _find_problems(self) -> Iterator[Problem]:
         # A node that starts on a hung disk, or is refused, cannot report the cause itself.
@@ -87,12 +85,9 @@ class NodeHealthMonitor:
                 f"{format_stores(stores)}: the store responds, but its front end process does not",
                 "restart each of these stores",
             )
-        restoring_nodes = self._unanswered_nodes.difference(registries).union(
-            node
-            for node, status in self._statuses.items()
-            if status.is_restoring or not status.registry.is_voter
-        )
-        if restoring_nodes:
+        oldest = get_time() - UNREADY_TIMEOUT_S
+        unready_nodes = {node for node, since in self._unready_since.items() if since < oldest}
+        if restoring_nodes := unready_nodes.difference(registries):
             yield Problem(
                 ProblemKind.REPAIR,
                 f"{format_stores(sorted(restoring_nodes))}: registry node is down or restoring its data",
