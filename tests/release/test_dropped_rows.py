@@ -161,3 +161,36 @@ def test_additional_table_that_loses_one_border_row_is_published(table_plan):
     campaign = build_table_campaign(table_plan, lambda *job: [row] if job == tuple(center) else [])
     asyncio.run(publish_release(campaign))
     assert campaign.release
+
+
+FIELDS = [(345.0, 20.0), (10.0, -10.0), (23.0, 20.0), (0.17, -0.17)]
+
+
+@pytest.fixture(scope="module")
+def field_plan(tmp_path_factory):
+    """Read as radians, the last of `FIELDS` is the second. Read as hours, the third is the first."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(campaigns, "POINTINGS", FIELDS)
+        return campaigns.make_plan(tmp_path_factory.mktemp("plan"), tables=("sources",))
+
+
+@pytest.mark.parametrize(
+    ("targets", "cause"),
+    [
+        (np.radians([FIELDS[0]] * 9 + [FIELDS[1]]), "radians"),
+        (np.radians([FIELDS[0], FIELDS[1], (340, 40), (345, -50), (350, 60)]), "radians"),
+        ([FIELDS[2], (4, -40), (14, 40), (20, -50)], "hours"),
+    ],
+)
+def test_target_list_in_another_unit_is_refused_although_a_row_is_kept(field_plan, targets, cause):
+    with pytest.raises(ReleaseRefusedError, match=rf"table 'sources' has 1 rows.* in {cause}"):
+        asyncio.run(publish_release(build_table_campaign(field_plan, lambda *_: targets)))
+
+
+@pytest.mark.parametrize(
+    "targets", [[FIELDS[2]] * 3, [FIELDS[3], (6, 1)], [FIELDS[2], (4, -40), (200, 40), (250, -50)]]
+)
+def test_target_list_is_published_if_half_is_kept_or_no_other_unit_is_possible(field_plan, targets):
+    campaign = build_table_campaign(field_plan, lambda *_: targets)
+    asyncio.run(publish_release(campaign))
+    assert campaign.release

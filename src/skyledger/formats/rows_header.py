@@ -44,7 +44,7 @@ class PositionFault(enum.IntEnum):
 
     NONE = 0
     DISTANT = 1
-    # Most rows would be within reach under one of these interpretations.
+    # Rows would be within reach under one of these interpretations.
     RADIANS = 2
     HOURS = 3
     SWAPPED = 4

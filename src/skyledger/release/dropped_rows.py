@@ -79,9 +79,10 @@ async def count_patch_rows(stores: StoreClient, blocks: Sequence[AcceptedBlock])
 
 
 def _find_cause(table: str, counts: Records, order: int, radius_deg: float) -> str | None:
-    has_rows, digests = counts["row_count"] > 0, counts["position_digest"]
-    is_target_list = np.isin(digests, digests[has_rows & (digests != 0)])
-    counts = counts[has_rows | ~is_target_list]
+    # A list in another unit also keeps the rows that fall in the survey by chance, so a suspect needs half.
+    is_suspect = counts["position_fault"] > PositionFault.DISTANT
+    required_counts = np.where(is_suspect, counts["dropped_count"] / 2, 1)
+    counts = counts[(counts["row_count"] > 0) | (_count_kept_list_rows(counts) < required_counts)]
     subject = "the catalog" if table == CATALOG_OUTPUT else f"table {table!r}"
     kept_count, lost_count = int(counts["row_count"].sum()), count_lost_rows(counts, order, radius_deg)
     is_exact = table == CATALOG_OUTPUT or counts["position_fault"].any()
@@ -92,7 +93,7 @@ def _find_cause(table: str, counts: Records, order: int, radius_deg: float) -> s
         return (
             f"{subject} has {kept_count:,} rows; {np.count_nonzero(faults == fault):,} job(s), such as patch "
             f"{suspects['patch'][faults == fault].min()}, returned no row within reach of their images, but "
-            f"most would be if {POSITION_CAUSES[fault]}"
+            f"some would be if {POSITION_CAUSES[fault]}"
         )
     if lost_count > kept_count + (0 if is_exact else MAX_LOST_BORDER_ROWS):
         return (
@@ -101,6 +102,13 @@ def _find_cause(table: str, counts: Records, order: int, radius_deg: float) -> s
             "swapped, or not ICRS"
         )
     return None
+
+
+def _count_kept_list_rows(counts: Records) -> FloatArray:
+    """Return, for each job, the number of rows kept by all jobs that returned the same positions."""
+    digests = counts["position_digest"]
+    groups = np.unique(digests, return_inverse=True)[1]
+    return np.where(digests != 0, np.bincount(groups, counts["row_count"])[groups], 0)
 
 
 def count_lost_rows(counts: Records, order: int, radius_deg: float) -> int:

@@ -12,6 +12,10 @@ from skyledger.formats.rows_header import PositionFault
 from skyledger.plan.arrays import FloatArray
 from skyledger.plan.search import compute_separations
 
+# Rounding, and an image that crosses ra = 0, can exceed 360 and 90.
+_MAX_RA_DEG = 370
+_MAX_DEC_DEG = 91
+
 
 def hash_positions(table: pa.Table) -> int:
     """Return a digest from 1 to 2**62 that does not depend on the order of the rows."""
@@ -32,11 +36,12 @@ def find_position_fault(
     ra, dec = read_degrees(table, "ra"), read_degrees(table, "dec")
     if count_nearby_rows(ra % 360, dec):
         return PositionFault.NONE
-    for fault, positions in (
+    # One nearby row suffices if every value is in the unit's range, because a list may span many patches.
+    for fault, (other_ra, other_dec) in (
         (PositionFault.RADIANS, (np.degrees(ra), np.degrees(dec))),
         (PositionFault.HOURS, (ra * 15, dec)),
-        (PositionFault.SWAPPED, (dec, ra)),
     ):
-        if count_nearby_rows(*positions) > len(ra) / 2:
+        is_in_range = np.abs(other_ra).max() <= _MAX_RA_DEG and np.abs(other_dec).max() <= _MAX_DEC_DEG
+        if is_in_range and count_nearby_rows(other_ra % 360, other_dec):
             return fault
-    return PositionFault.DISTANT
+    return PositionFault.SWAPPED if count_nearby_rows(dec, ra) > len(ra) / 2 else PositionFault.DISTANT
