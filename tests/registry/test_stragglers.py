@@ -127,8 +127,8 @@ def test_job_whose_copies_all_hang_is_copied_after_an_update():
 def test_job_is_copied_before_its_stage_has_a_success():
     site = SiteHarness()
     held = site.poll_work("a", 1000)
-    site.poll_work("a", 1000, held, now=50.0)
+    site.poll_work("a", 1000, held, now=890.0)
     assert not site.detect_stragglers()
-    site.poll_work("a", 1000, held, now=70.0)
+    site.poll_work("a", 1000, held, now=910.0)
     assert site.detect_stragglers()
-    assert {lease.attempt for lease in site.poll_work("b", 1000, now=70.0)} == {2}
+    assert {lease.attempt for lease in site.poll_work("b", 1000, now=910.0)} == {2}

@@ -13,7 +13,7 @@ BUSY_SLOT_SHARE = 0.05
 MAX_CENSORING_FACTOR = 20.0
 # Until a stage has a success, a copy needs an idle slot and a lease of this age. The age grows faster with
 # each generation than otherwise, because the jobs may only be long.
-UNMEASURED_ESTIMATE = Estimate(0.0, 60.0)
+UNMEASURED_ESTIMATE = Estimate(0.0, 900.0)
 UNMEASURED_DELAY_BASE = 8.0
 
 DurationEstimator = Callable[[int], Estimate | None]
