@@ -92,8 +92,11 @@ def table_plan(tmp_path_factory):
     return campaigns.make_plan(tmp_path_factory.mktemp("plan"), tables=("sources",))
 
 
-def build_table_campaign(plan, list_positions):
-    """Each job returns `list_positions(ra, dec)` of its centre as `sources`, through a worker's converter."""
+def build_table_campaign(plan, list_positions, has_summaries=lambda ra: True):
+    """Each job returns `list_positions(ra, dec)` of its centre as `sources`, through a worker's converter.
+
+    A job for which `has_summaries(ra)` is false has the rows of 8131c54.
+    """
 
     class SourceCampaign(campaigns.FakeCampaign):
         def make_patch_outcomes(self, shard):
@@ -116,7 +119,11 @@ def build_table_campaign(plan, list_positions):
                 outcomes.provenance,
                 table_leaves=np.array([leaf.table_leaves for leaf in results.leaves.values()]),
                 table_summaries=np.fromiter(
-                    (leaf.table_summaries for leaf in results.leaves.values()), object
+                    (
+                        leaf.table_summaries if has_summaries(ra[row]) else ()
+                        for row, leaf in results.leaves.items()
+                    ),
+                    object,
                 ),
             )
             return dataclasses.replace(outcomes, provenance=provenance)
@@ -194,3 +201,29 @@ def test_target_list_is_published_if_half_is_kept_or_no_other_unit_is_possible(f
     campaign = build_table_campaign(field_plan, lambda *_: targets)
     asyncio.run(publish_release(campaign))
     assert campaign.release
+
+
+def test_target_list_that_jobs_without_summaries_keep_is_published(field_plan):
+    campaign = build_table_campaign(field_plan, lambda *_: [FIELDS[2]] * 3, lambda ra: abs(ra - 23) > 8)
+    asyncio.run(publish_release(campaign))
+    assert campaign.release
+
+
+def test_radians_are_refused_although_jobs_without_summaries_keep_rows(field_plan):
+    campaign = build_table_campaign(
+        field_plan, lambda ra, dec: [np.radians((ra, dec)) if ra > 300 else (ra, dec)], lambda ra: ra > 300
+    )
+    with pytest.raises(ReleaseRefusedError, match="in radians"):
+        asyncio.run(publish_release(campaign))
+
+
+@pytest.mark.parametrize(
+    ("digests", "kept_count", "is_refused"),
+    [((7, 7), 3, False), ((7, 8), 3, True), ((7, 7), 2, True), ((0, 7), 3, True)],
+)
+def test_catalog_jobs_without_summaries_join_the_only_list_of_their_size(digests, kept_count, is_refused):
+    counts = np.zeros(4, dropped_rows.COUNTS_DTYPE)
+    counts["patch"] = [0, 1000, 2000, 3000]
+    counts["row_count"], counts["dropped_count"] = [kept_count, 0, 0, 0], [0, 3, 3, 3]
+    counts["position_digest"] = [0, 0, *digests]
+    assert bool(dropped_rows._find_cause("catalog", counts, PATCH_ORDER, 1.0)) == is_refused

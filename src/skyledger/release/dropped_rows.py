@@ -82,7 +82,7 @@ def _find_cause(table: str, counts: Records, order: int, radius_deg: float) -> s
     # A list in another unit also keeps the rows that fall in the survey by chance, so a suspect needs half.
     is_suspect = counts["position_fault"] > PositionFault.DISTANT
     required_counts = np.where(is_suspect, counts["dropped_count"] / 2, 1)
-    counts = counts[(counts["row_count"] > 0) | (_count_kept_list_rows(counts) < required_counts)]
+    counts = counts[(counts["row_count"] > 0) | (_count_kept_list_rows(table, counts) < required_counts)]
     subject = "the catalog" if table == CATALOG_OUTPUT else f"table {table!r}"
     kept_count, lost_count = int(counts["row_count"].sum()), count_lost_rows(counts, order, radius_deg)
     is_exact = table == CATALOG_OUTPUT or counts["position_fault"].any()
@@ -104,11 +104,22 @@ def _find_cause(table: str, counts: Records, order: int, radius_deg: float) -> s
     return None
 
 
-def _count_kept_list_rows(counts: Records) -> FloatArray:
-    """Return, for each job, the number of rows kept by all jobs that returned the same positions."""
-    digests = counts["position_digest"]
-    groups = np.unique(digests, return_inverse=True)[1]
-    return np.where(digests != 0, np.bincount(groups, counts["row_count"])[groups], 0)
+def _count_kept_list_rows(table: str, counts: Records) -> FloatArray:
+    """Return, for each job, the number of rows kept by all jobs that returned the same positions.
+
+    Rows before version 4 have no digest, and a count of the dropped rows only for the catalog.
+    """
+    digests, kept_counts = counts["position_digest"].copy(), counts["row_count"]
+    known_digests = digests[digests != 0]
+    has_one_digest = len(np.unique(known_digests)) == 1
+    if table == CATALOG_OUTPUT and has_one_digest and len(known_digests) > 1:
+        returned_counts = kept_counts + counts["dropped_count"]
+        digests[returned_counts == returned_counts[digests.argmax()]] = known_digests[0]
+    _, groups, job_counts = np.unique(digests, return_inverse=True, return_counts=True)
+    totals = np.bincount(groups, kept_counts)
+    if table != CATALOG_OUTPUT:  # A job without a digest may have returned any list.
+        totals += ((job_counts > 1) | has_one_digest) * kept_counts[digests == 0].sum()
+    return np.where(digests != 0, totals[groups], 0)
 
 
 def count_lost_rows(counts: Records, order: int, radius_deg: float) -> int:
