@@ -123,7 +123,7 @@ def test_maps_that_differ_in_nullability_are_refused(build_campaign):
         asyncio.run(publish_release(campaign))
 
 
-def build_mixed_campaign(plan, integer):
+def build_mixed_campaign(plan, integer, **other_columns):
     """Odd patches have an integer `flux`, integer positions and another column order."""
 
     class MixedCatalogs(TableCampaign):
@@ -140,7 +140,7 @@ def build_mixed_campaign(plan, integer):
                     ],
                     ["ra", "dec"],
                 )[: len(table)]
-            for name, column in values.items():
+            for name, column in (values | other_columns).items():
                 table = table.append_column(name, pa.array(column)[: len(table)])
             return table
 
@@ -196,3 +196,22 @@ def test_refusal_lists_the_reasons_of_every_check_and_table(table_campaign, monk
     monkeypatch.setattr(building, "choose_schema", refuse_schema)
     reply = asyncio.run(table_campaign.request_publication(None, is_check_only=True))
     assert (reply.refusal_reasons, reply.is_permanent) == (["rows", "catalog", "forced"], True)
+
+
+def test_cone_of_a_converted_catalog_has_uuid_and_json_columns(table_campaign, tmp_path):
+    notes = pa.array(["{}"], pa.json_())
+    columns = {
+        "source": pa.array([bytes(16)], pa.uuid()),
+        "notes": notes,
+        "history": pa.ListArray.from_arrays([0, 1], notes),
+        "fit": pa.StructArray.from_arrays([notes], ["notes"]),
+        "bands": pa.MapArray.from_arrays([0, 1], ["r"], notes),
+    }
+    campaign = build_mixed_campaign(table_campaign.plan, 1, **columns)
+    directory = campaign.publish_and_export(tmp_path / "release")
+    assert verify_release(directory).problems == []
+    with serve_release(directory) as url:
+        reply = requests.get(f"{url}/cone?RA=0&DEC=0&SR=10")
+    assert reply.status_code == 200, reply.text
+    rows = parse_single_table(io.BytesIO(reply.content)).array
+    assert (set(rows["flux"]), set(rows["notes"])) == ({1, 1.5}, {"{}"})

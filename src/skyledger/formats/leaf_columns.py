@@ -55,7 +55,19 @@ def _find_lossy_types(column_type: pa.DataType) -> Iterator[pa.DataType]:
 
 def remove_extension_types(schema: pa.Schema) -> pa.Schema:
     """Return `schema` as pyarrow 18 reads it from Parquet, with bytes for a UUID and text for JSON."""
-    return pa.schema(field.with_type(getattr(field.type, "storage_type", field.type)) for field in schema)
+    return pa.schema(map(_remove_extension_type, schema))
+
+
+def _remove_extension_type(field: pa.Field) -> pa.Field:
+    column_type = getattr(field.type, "storage_type", field.type)
+    children = [_remove_extension_type(column_type.field(index)) for index in range(column_type.num_fields)]
+    if pa.types.is_struct(column_type):
+        column_type = pa.struct(children)
+    elif pa.types.is_map(column_type):
+        column_type = pa.map_(*children[0].type, keys_sorted=column_type.keys_sorted)
+    elif pa.types.is_list(column_type):
+        column_type = pa.list_(*children)
+    return field.with_type(column_type)
 
 
 def wrap_ra(table: pa.Table, ra: NDArray[np.float64]) -> pa.Table:

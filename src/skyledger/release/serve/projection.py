@@ -6,6 +6,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from skyledger.formats.catalog import ADDED_COLUMNS, CATALOG_OUTPUT, INDEX_COLUMN
+from skyledger.formats.leaf_columns import remove_extension_types
 from skyledger.release.serve.catalog import Catalog
 from skyledger.release.serve.leaves import ColumnWindow, list_parquet_columns
 from skyledger.release.serve.votable import REQUIRED_FIELDS, encode_header
@@ -35,6 +36,7 @@ def select_columns(catalog: Catalog, verbosity: int, names: tuple[str, ...]) -> 
         *(names or {1: (), 2: list_default_columns(schema), 3: all_names}[verbosity]),
     }
     is_converted = CATALOG_OUTPUT in catalog.collection.settings.converted_tables
+    stored_schema = remove_extension_types(schema)  # As `LeafReader` decodes a leaf.
     first_names = all_names if len(schema) <= MAX_NARROW_COLUMNS else (*REQUIRED_FIELDS, *ADDED_COLUMNS)
     first = [index for index, name in enumerate(all_names) if name in first_names]
     others = (index for index in range(len(schema)) if index not in first)
@@ -48,7 +50,7 @@ def select_columns(catalog: Catalog, verbosity: int, names: tuple[str, ...]) -> 
                 has_positions=group is first,
                 first_column=group[0],
                 is_complete=columns == group,
-                schema=pa.schema(map(schema.field, columns)) if is_converted else None,
+                schema=pa.schema(map(stored_schema.field, columns)) if is_converted else None,
             )
             windows.append(window)
     fields = [field for field in schema if field.name in selected]
