@@ -1,10 +1,14 @@
 """A derived file's footer tells readers which rows to skip, so it must be true of the values."""
 
+import struct
+import sys
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from skyledger.release.collection.parquet import WRITER_KEY, encode_table, is_other_encoding, merge_footers
+from skyledger.release.verify import _select_encoding
 
 ROWS = pa.table({"_healpix_29": [7, 8, 9], "flux": [1.0, float("nan"), None], "fluxes": [[1], [], None]})
 
@@ -87,3 +91,46 @@ def test_list_column_of_over_2_gib_is_encoded():
     file = pq.ParquetFile(pa.BufferReader(encode_table(pa.concat_tables([leaf] * 33))))
     assert file.metadata.num_rows == 33 * 64
     assert file.read_row_group(file.num_row_groups - 1)[-64:].equals(leaf)
+
+
+NAN_BOUNDS, INFINITE_BOUNDS = (float("nan"),) * 2, (float("inf"), float("-inf"))
+
+
+@pytest.mark.parametrize("column_type", [pa.float32(), pa.float64()])
+@pytest.mark.parametrize(
+    ("actual_bounds", "expected_bounds", "is_accepted"),
+    [
+        (NAN_BOUNDS, INFINITE_BOUNDS, True),
+        (INFINITE_BOUNDS, NAN_BOUNDS, True),
+        (NAN_BOUNDS, (float("inf"),) * 2, False),
+        (INFINITE_BOUNDS, (None, None), False),
+        ((1.0, 2.0), NAN_BOUNDS, False),
+    ],
+)
+def test_builds_may_differ_in_the_bounds_of_only_nan(
+    tmp_path, column_type, actual_bounds, expected_bounds, is_accepted
+):
+    def build_rows(bounds):
+        columns = [pa.array([1.5, bound, None], column_type) for bound in bounds]
+        return pa.table(columns, ["flux::min_value", "flux::max_value"])
+
+    path = "catalog/per_partition_statistics.parquet"
+    (tmp_path / "catalog").mkdir()
+    (tmp_path / path).write_bytes(actual := encode_with_other_writer(build_rows(actual_bounds)))
+    selected = _select_encoding(tmp_path, path, encode_table(build_rows(expected_bounds)))
+    assert (selected == actual) == is_accepted
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize(("bound", "is_accepted"), [(sys.float_info.max, True), (1e300, False)])
+def test_builds_may_bound_only_infinities_by_the_largest_finite_value(sign, bound, is_accepted):
+    rows = pa.table({"flux": [sign * float("inf")]})
+    contents = encode_with_other_writer(rows)
+    infinity, finite = (struct.pack("<d", sign * value) for value in (float("inf"), sys.float_info.max))
+    # The footer's `max_value` and `min_value` are adjacent Thrift fields of 8 bytes each.
+    *written, changed = (
+        b"\x18\x08".join([infinity, value][::sign])
+        for value in (infinity, finite, struct.pack("<d", sign * bound))
+    )
+    (original,) = (bounds for bounds in written if bounds in contents)
+    assert is_other_encoding(contents.replace(original, changed), encode_table(rows)) == is_accepted

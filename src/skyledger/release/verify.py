@@ -39,6 +39,7 @@ from skyledger.release.collection.directory import (
 )
 from skyledger.release.collection.model import Collection, Table
 from skyledger.release.collection.parquet import describes_footers, has_other_writer, is_other_encoding
+from skyledger.release.collection.statistics import swap_nan_bounds
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.external_inputs import find_exported_conflict
 from skyledger.release.layout import ReleaseSummary
@@ -153,7 +154,10 @@ def _derive_files(directory: Path, collection: Collection, task: DerivationTask)
 def _select_encoding(directory: Path, path: str, expected: bytes) -> bytes:
     """Return the export's file if it differs from `expected` only by the build of pyarrow that wrote it."""
     actual = (directory / path).read_bytes()
-    return actual if actual != expected and is_other_encoding(actual, expected) else expected
+    if actual == expected or is_other_encoding(actual, expected):
+        return actual
+    is_statistics = path.endswith(f"/{STATISTICS_NAME}")
+    return actual if is_statistics and is_other_encoding(actual, swap_nan_bounds(expected)) else expected
 
 
 def _select_metadata(directory: Path, table: Table, footers: Sequence[tuple[str, bytes]]) -> bytes | None:

@@ -23,7 +23,7 @@ _CHUNK_ATTRIBUTES = (
     "has_offset_index",
     "bloom_filter_offset",
 )
-_STATISTICS_ATTRIBUTES = ("distinct_count", "min_raw", "max_raw")
+_FLOAT_LIMITS = {"FLOAT": float(np.finfo("f4").max), "DOUBLE": float(np.finfo("f8").max)}
 
 
 def encode_table(
@@ -127,12 +127,21 @@ def _describe_footer(file: pq.ParquetFile) -> list[object]:
             # A chunk may have no statistics, and an earlier pyarrow has fewer of these attributes.
             facts += [getattr(chunk, name, None) for name in _CHUNK_ATTRIBUTES]
             statistics = chunk.statistics
-            facts += [getattr(statistics, name, None) for name in _STATISTICS_ATTRIBUTES]
+            facts += [getattr(statistics, "distinct_count", None), *_read_bounds(statistics)]
             if not footer.schema.column(
                 index
             ).max_repetition_level:  # Builds count a list's nulls differently.
                 facts.append(getattr(statistics, "null_count", None))
     return facts
+
+
+def _read_bounds(statistics: pq.Statistics | None) -> tuple[object, object]:
+    """The minimum of only `inf` is the largest finite value in pyarrow 21, and likewise for `-inf`."""
+    if statistics is None:
+        return None, None
+    if statistics.has_min_max and (limit := _FLOAT_LIMITS.get(statistics.physical_type)):
+        return min(statistics.min_raw, limit), max(statistics.max_raw, -limit)
+    return statistics.min_raw, statistics.max_raw
 
 
 def _combine_chunks(table: pa.Table) -> list[pa.Table]:

@@ -11,8 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from skyledger.formats.columns import convert_to_arrow
+from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, get_null_mask
 from skyledger.release.collection.model import Table
+from skyledger.release.collection.parquet import encode_table
 from skyledger.release.collection.partitions import Cell
 
 MAX_DESCRIBED_CHUNKS = 4_000_000  # Partitions times columns. lsdb reads the whole file.
@@ -62,3 +63,20 @@ def build_statistics(fields: Sequence[pa.Field], partitions: Sequence[PartitionS
             zip(names, [*bounds.flatten(), *map(convert_to_arrow, counts[:, index].T)], strict=True)
         )
     return pa.Table.from_arrays(list(columns.values()), list(columns))
+
+
+def swap_nan_bounds(contents: bytes) -> bytes:
+    """Return a statistics file with the other bounds that `min_max` may give a column of only NaN.
+
+    They are (inf, -inf) in pyarrow 21, and (NaN, NaN) in 27.
+    """
+    table = pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False).read(use_threads=False)
+    for index, field in enumerate(table.schema):
+        if field.name.endswith("::min_value") and pa.types.is_floating(field.type):
+            is_null, dtype = get_null_mask(table[index]), np.dtype(f"f{field.type.byte_width}").type
+            minimum, maximum = (convert_to_numpy(table[index + offset], dtype) for offset in (0, 1))
+            for offset, (values, infinity) in enumerate(((minimum, np.inf), (maximum, -np.inf))):
+                swapped = np.where(np.isnan(values), infinity, np.where(minimum > maximum, np.nan, values))
+                column = convert_to_arrow(swapped, is_null)
+                table = table.set_column(index + offset, table.field(index + offset), column)
+    return encode_table(table)
