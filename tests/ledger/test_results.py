@@ -31,3 +31,16 @@ def test_only_a_version_1_patch_block_makes_dropped_rows_unknown():
     assert totals.dropped_row_count == 0
     totals.add_seal(build_seal(P0), is_patch_block=True)
     assert totals.dropped_row_count is None
+
+
+@pytest.mark.parametrize(
+    ("kept_count", "is_final", "expected_is_blocking"), [(0, False, None), (20, True, None), (0, True, True)]
+)
+def test_allowed_distant_rows_are_a_problem_only_in_an_empty_catalog(
+    kept_count, is_final, expected_is_blocking
+):
+    totals = ResultTotals(
+        catalog_row_count=kept_count, known_dropped_row_count=10**6, emptied_patch_count=100
+    )
+    problem = totals.find_catalog_problem(is_final=is_final, allow_distant_rows=True)
+    assert (problem and problem.is_blocking) is expected_is_blocking

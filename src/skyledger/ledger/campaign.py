@@ -120,7 +120,9 @@ class Campaign:
     def find_catalog_problem(self) -> Problem | None:
         if "catalog" not in self.spec.pipeline.patch.publish:
             return None
-        return self.results.find_catalog_problem(is_final=self.is_complete)
+        return self.results.find_catalog_problem(
+            is_final=self.is_complete, allow_distant_rows=self.spec.policy.allow_distant_rows
+        )
 
     def is_revoked(self, file: FileRef) -> bool:
         return file.epoch < self.records[file.block].epoch

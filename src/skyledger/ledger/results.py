@@ -36,19 +36,23 @@ class ResultTotals:
         self.emptied_patch_count += sign * seal.dropped_rows.emptied_patch_count
         self.uncounted_block_count += sign * (is_patch_block and not seal.dropped_rows.is_complete)
 
-    def find_catalog_problem(self, *, is_final: bool) -> Problem | None:
+    def find_catalog_problem(self, *, is_final: bool, allow_distant_rows: bool = False) -> Problem | None:
         """Detect wrong positions. The problem blocks the release if the final catalog has lost every row."""
         dropped_count, kept_count = self.known_dropped_row_count, self.catalog_row_count
         has_sample = is_final or self.emptied_patch_count >= MIN_EMPTIED_PATCHES
         if not has_sample or dropped_count <= MAX_DROPPED_ROWS_PER_KEPT_ROW * kept_count:
+            return None
+        is_blocking = is_final and not kept_count
+        if allow_distant_rows and not is_blocking:
             return None
         return Problem(
             ProblemKind.DROPPED_ROWS,
             f"{dropped_count:,} of the {dropped_count + kept_count:,} catalog rows of the accepted patch "
             "jobs were dropped as outside their patch; ra and dec are probably in radians or hours, "
             "swapped, or not ICRS",
-            "return ICRS degrees, then submit a successor with `skyledger submit --supersede`",
-            is_blocking=is_final and not kept_count,
+            "return ICRS degrees, then submit a successor with `skyledger submit --supersede`"
+            + ("" if is_blocking else "; a list of targets that overlaps the survey needs no action"),
+            is_blocking=is_blocking,
         )
 
 
