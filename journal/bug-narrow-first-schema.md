@@ -14,7 +14,8 @@ The schema also names its first leaf's large columns, so floats in an id column 
 **Rejected.** Reading the integer leaves at publication would take hours for a survey year. Replacing the ledger's schema would need another entry, and would not help a cut-off site.
 
 **What cannot be kept.** A shard with other columns, units, or text for numbers cannot be in the release, so its jobs run again. The only alternative, to finish no patch job before
-the ledger has a schema, stops a cut-off site (P3). Large integers in one later patch and fractions in another refuse the release, which names both.
+the ledger has a schema, stops a cut-off site (P3). Filling a missing column with nulls would keep some such shards, but would publish a pipeline error that fails the attempt in every other shard.
+The case stays open, with an expected failure in `tests/known_bugs/test_catalog_schemas.py`. Large integers in one later patch and fractions in another refuse the release, which names both.
 
 **Cost.** Two stored fields in `CatalogSchema`. An export of a converted catalog keeps every leaf twice. Nothing widens to or from leaves of earlier builds where that needs their values.
 The random seeds' and histories' schema conflicts are numeric, so only scripted simulations still revoke a block for its schema.
