@@ -8,13 +8,14 @@ The worker reported its inputs as unreadable, the stores found them intact, and 
 
 **Fix.** After a failed call, a store probes its route to that site, and its heartbeat has the result. If one fails, the leader has every store probe. A store that has fewer routes
 than another for two probes refuses to coordinate, and `status` names it. A worker that fails to read a block again in a later lease reports a local fault.
+It also ends its running fetches, which small replies kept alive on a path that drops large packets. The other stores relay its files to the sites that it cannot reach.
 An offer that has failed for 10 s alternates between both other sites.
 
 **Rejected.** Repeating each `UNREACHABLE` at the next store multiplies the time to give up on a silent site. Remembering the failed store for each file
 fails once per file, and blames a block's coordinator for its packs' coordinators.
 
-**Tests.** `tests/simulation/test_store_routes.py`, `test_a_worker_that_cannot_read_inputs_does_not_take_every_retry`, `test_border_goes_to_the_third_site_once_its_reader_has_long_failed`.
+**Tests.** `tests/simulation/test_store_routes.py`, `tests/handoff/test_routes.py`, `test_a_worker_that_cannot_read_inputs_does_not_take_every_retry`, `test_border_goes_to_the_third_site_once_its_reader_has_long_failed`.
 
 **Cost.** During an outage, up to four probes of 4 KiB per store and site every 2 s (20 s with 1,000 stores). The store is avoided after about 15 s.
 
-**Limit.** A file whose copies are all on stores without remote links waits for those links, and `status` names the stores.
+**Limit**, from reading. A store that can dial other sites, but cannot be dialled, passes its probes. A file whose copies are all on such stores waits.

@@ -195,7 +195,9 @@ class Replicator:
             sources = {source: result.holders for source, result in search.items() if source != site}
             self._absent_files.pop(file, None)
             if not holders and not any(sources.values()):
-                if searched_sites == [site, *live_sites]:
+                # A store that answers may relay the copy of one that does not, but only for a fetch.
+                has_silent_store = any(health[source].outages for source in live_sites)
+                if searched_sites == [site, *live_sites] and not has_silent_store:
                     self._absent_files[file] = None
                 if live_sites == remote_sites and await self._locator.confirm_loss(file, search):
                     return Availability.LOST

@@ -86,7 +86,7 @@ async def run_store(
         prober = RouteProber(name, network, peers)
         prober.start(tasks)
         replicator = Replicator(tasks, name, peers, inventory, receiver, links, client, pack_lists, prober)
-        FileServer(network, cluster, inventory, receiver).register_handlers(network)
+        FileServer(network, cluster, inventory, receiver, client, prober).register_handlers(network)
         network.register_handler(RESERVE_LINK, LinkArbiter(cluster).reserve_link)
         network.register_handler(ENSURE_REPLICAS, replicator.ensure_replicas)
         network.register_handler(ENSURE_BLOCK_REPLICAS, replicator.ensure_block_replicas)
@@ -154,6 +154,8 @@ async def run_store(
                     site_storage.generations.apply_update(update, sent_at)
             if update:
                 prober.apply_update(update)
+                for site in filter(links.__contains__, prober.list_delegated_sites()):
+                    links[site].cancel_downloads(lambda _: True)  # Small replies can keep them alive.
                 cleaner.apply_update(update)
                 if update.blocks or update.superseded_campaigns:
                     for link in links.values():

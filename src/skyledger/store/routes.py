@@ -18,7 +18,7 @@ class RouteProber:
         self._name = name
         self._network = network
         self._peers = peers
-        self._requested_sites: tuple[str, ...] = ()
+        self.probed_sites: tuple[str, ...] = ()  # Some store of this site cannot reach these.
         self._is_isolated = False
         self.routes: dict[str, bool] = {}  # By site that is being probed: the latest result.
 
@@ -30,11 +30,15 @@ class RouteProber:
                 tasks.create_task(self._run_probes(site, stores))
 
     def apply_update(self, update: RetentionUpdate) -> None:
-        self._requested_sites, self._is_isolated = update.probed_sites, update.is_isolated
+        self.probed_sites, self._is_isolated = update.probed_sites, update.is_isolated
+
+    def list_delegated_sites(self) -> list[str]:
+        """Return the sites that this store cannot reach, while another store has better routes."""
+        return [site for site, is_up in self.routes.items() if self._is_isolated and not is_up]
 
     def check_routes(self) -> None:
         """Raise UNAVAILABLE while other stores have better routes, so that the caller tries the next one."""
-        if self._is_isolated and not all(self.routes.values()):
+        if self.list_delegated_sites():
             raise RpcError(ErrorCode.UNAVAILABLE, f"{self._name} lacks routes that other stores have")
 
     async def _run_probes(self, site: str, stores: list[str]) -> None:
@@ -48,7 +52,7 @@ class RouteProber:
             checked_at = get_time()
             await asyncio.sleep(interval_s)
             has_new_failure = any(outage.failed_at >= checked_at for outage in outages.values())
-            if self.routes.get(site, True) and not has_new_failure and site not in self._requested_sites:
+            if self.routes.get(site, True) and not has_new_failure and site not in self.probed_sites:
                 self.routes.pop(site, None)
                 continue
             responders = await self._list_responders(responders[:required_count])

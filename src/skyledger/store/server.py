@@ -1,9 +1,11 @@
 """Validates and serves uploads, reads and checks."""
 
 import operator
+from contextlib import suppress
+from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.net.caps import Direction, create_budgets
+from skyledger.net.caps import Direction, LinkBudget, create_budgets
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.store import (
@@ -24,10 +26,13 @@ from skyledger.protocol.store import (
     FileState,
     Piece,
 )
+from skyledger.store.client import StoreClient
 from skyledger.store.inventory import Inventory
 from skyledger.store.layout import validate_file
 from skyledger.store.receiver import FileReceiver
+from skyledger.store.routes import RouteProber
 from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_results
 
 _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
     Role.WORKER: PACK_KINDS,
@@ -38,10 +43,18 @@ _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
 
 class FileServer:
     def __init__(
-        self, network: Network, cluster: ClusterConfig, inventory: Inventory, receiver: FileReceiver
+        self,
+        network: Network,
+        cluster: ClusterConfig,
+        inventory: Inventory,
+        receiver: FileReceiver,
+        client: StoreClient,
+        prober: RouteProber,
     ) -> None:
         self._inventory = inventory
         self._receiver = receiver
+        self._client = client
+        self._prober = prober
         self._store_count = len(cluster.sites[network.identity.site].stores)
         # By role, or the small requests of handoffs would spend the credit that a large read accumulates.
         self._budgets = {role: create_budgets(network, cluster, Direction.SEND) for role in Role}
@@ -73,7 +86,23 @@ class FileServer:
     async def _fetch_ranges(self, caller: Identity, requests: list[FileRanges]) -> FetchReply:
         received_at = get_time()
         results = await self._read_ranges(caller, requests)
-        return FetchReply(results, self._budgets[caller.role][caller.site].delayed_until > received_at)
+        budget = self._budgets[caller.role][caller.site]
+        if caller.site in self._prober.probed_sites and not self._inventory.is_site_wide:
+            results = await gather_results(map(partial(self._relay_read, budget), requests, results))
+        return FetchReply(results, budget.delayed_until > received_at)
+
+    async def _relay_read(
+        self, budget: LinkBudget, request: FileRanges, result: bytes | FileState
+    ) -> bytes | FileState:
+        """Read an ABSENT file from this site's other stores, which the caller may be unable to reach."""
+        if result == FileState.ABSENT:
+            ranges = [(request.file, *extent) for extent in zip(request.offsets, request.sizes, strict=True)]
+            with suppress(RpcError):
+                data = b"".join(await self._client.read_ranges(ranges))
+                if budget.is_capped:
+                    await budget.acquire_credit(len(data))
+                return data
+        return result
 
     async def _read_ranges(self, caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
         validate_files([request.file for request in requests])
