@@ -30,9 +30,7 @@ async def list_exclusions(cluster):
 
 
 @mock.patch("skyledger.ledger.results.MIN_EMPTIED_PATCHES", 2)
-@simulate_cluster(
-    policy=Policy(fence_after_s=3.0, reassign="all", allow_distant_rows=True), pipeline={"job_seconds": 0.1}
-)
+@simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_catalog_in_radians_is_reported_early_and_refused(cluster: SimulatedCluster) -> None:
     operator = cluster.operators[LYRA]
     cluster.pipeline.build_columns = lambda job: {"ra": [math.radians(job.ra)]}
