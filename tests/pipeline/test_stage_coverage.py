@@ -1,6 +1,9 @@
 """A function may load exactly the scripts of the pipeline's directory that its results' digests cover."""
 
+import importlib
 import os
+import sys
+from unittest import mock
 
 import pytest
 
@@ -130,4 +133,38 @@ def test_library_beside_the_target_of_a_linked_module_is_exempt(tmp_path, monkey
     (directory / "covered_images.py").symlink_to(library / "images_v2.py")
     monkeypatch.syspath_prepend(library)
     pipeline = load_pipeline(directory)
-    assert [name for name in names if find_uncovered_file(pipeline, "image", library / name)] == names[-2:]
+
+    def list_uncovered_names():
+        return [name for name in names if find_uncovered_file(pipeline, "image", library / name)]
+
+    assert list_uncovered_names() == names[1:]  # No digest has a module that is only run by its path.
+    with mock.patch.dict(sys.modules):
+        for name in ("fitslib", "single"):
+            importlib.import_module(name)
+        assert list_uncovered_names() == names[-2:]
+
+
+@pytest.mark.parametrize(
+    ("column", "value", "is_argument", "expected"),
+    [
+        ("recipe", "flat.sh", True, "steps/flat.sh"),
+        ("recipe", "bias,flat.sh", True, "steps/flat.sh"),
+        ("recipe", "$PIPELINE/steps/fl*.sh", True, "steps/flat.sh"),
+        ("recipe", "dark.sh", True, "extra/dark.sh"),
+        ("recipe", "nice stack", False, "stack"),
+        ("unused", "flat.sh", False, "steps/flat.sh"),
+        ("unused", "deep stack", False, None),
+        ("unused", "stack", False, None),
+        ("unused", "Checked with flat.sh", False, None),
+        ("path", "/data/stack", True, None),
+        ("path", "raw/*", True, None),
+    ],
+)
+def test_row_names_scripts_of_the_named_directories(tmp_path, column, value, is_argument, expected):
+    source = '#!/bin/sh\nSTEPS=$(dirname "$0")/steps\n"$STEPS/$(jq -r .row.recipe "$1")"'
+    write_files(
+        tmp_path, {"calibrate": source, "stack": "#!/bin/sh", "steps/flat.sh": "", "extra/dark.sh": ""}
+    )
+    image = StageSpec(("image",), command=("./calibrate", "{job_file}"), parameters={"directory": "extra"})
+    pipeline = load_pipeline(tmp_path, image, StageSpec(("coadd",), command=("./stack",)))
+    assert pipeline.coverages["image"].find_named_script(column, value, is_argument) == expected

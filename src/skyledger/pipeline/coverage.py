@@ -5,15 +5,15 @@ import os
 import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from itertools import chain
 from pathlib import Path
 from typing import Any
 
 from skyledger.pipeline.environment.programs import read_job_variables
-from skyledger.pipeline.imports import LIBRARY_DIRECTORIES
-from skyledger.pipeline.scripts import is_pipeline_script
-from skyledger.pipeline.versions import InstalledCode, find_stage_files
+from skyledger.pipeline.imports import LIBRARY_DIRECTORIES, read_source
+from skyledger.pipeline.scripts import MAX_SCRIPT_BYTES, is_pipeline_script, list_data_words, match_data_word
+from skyledger.pipeline.versions import InstalledCode, find_script_directories, find_stage_files
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
 from skyledger.system.errors import InputError
 
@@ -21,6 +21,7 @@ from skyledger.system.errors import InputError
 _COMMAND_EVENTS = {"subprocess.Popen": 2, "os.exec": 2, "os.posix_spawn": 2, "os.system": 1}
 LOADING_EVENTS = frozenset({"exec", "open", *_COMMAND_EVENTS})
 _SHELL_DELIMITER = re.compile(r"""[\s;&|<>()='"]+""")
+_PATH_VALUE = re.compile(r"\S*[./]\w\S*(?:\s+-.*)?")  # One path, which may have options.
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,17 +30,45 @@ class StageCoverage:
     directories: dict[str, str]
     real_paths: frozenset[str]  # The files that the stage's digests cover.
     exempt_prefixes: tuple[str, ...]  # The subdirectories that hold libraries, programs or jobs' own files.
-    script_directories: frozenset[str] = frozenset()  # A command may append a row's value to these.
+    library_paths: tuple[str, ...] = ()  # The environment digest covers these only if they are imported.
+    script_directories: frozenset[Path] = frozenset()  # A command may append a row's value to these.
+    text_paths: tuple[Path, ...] = ()  # The command's files, which may mention a column of `{job_file}`.
+    arguments_text: str = ""  # The command's arguments and parameters, which may too.
+    _is_mentioned: dict[str, bool] = field(default_factory=dict)  # By column.
 
     def find_uncovered_file(self, event: str, arguments: tuple[Any, ...]) -> str | None:
         """Return the script that one of the `LOADING_EVENTS` loads, by its name for `files`."""
         return self._find_uncovered_path(_list_names(event, arguments))
 
-    def find_named_script(self, text: str) -> str | None:
-        """Return the uncovered script that `text`, a value in a command's input, names."""
-        words = {text, *_SHELL_DELIMITER.split(text)}
-        return self._find_uncovered_path(
-            os.path.join(directory, word) for directory in self.script_directories for word in words
+    def find_named_script(self, column: str, text: str, is_argument: bool) -> str | None:
+        """Return the uncovered script that `text`, a row's value in an argument or `{job_file}`, names."""
+        directories = self.script_directories
+        name = self._find_uncovered_path(
+            chain(
+                (str(item / word) for item in directories for word in {text, *_SHELL_DELIMITER.split(text)}),
+                (str(path) for word in list_data_words(text) for path in match_data_word(word, directories)),
+            )
+        )
+        if name is None or is_argument or _PATH_VALUE.fullmatch(text) or self._mentions_column(column):
+            return name
+        return None  # A description, such as "deep stack", in a column that the command does not read.
+
+    def _mentions_column(self, column: str) -> bool:
+        if column not in self._is_mentioned:
+            pattern = re.compile(rb"(?<!\w)%b(?!\w)" % re.escape(column.encode()))
+            texts = (read_source(path, MAX_SCRIPT_BYTES) for path in self.text_paths)
+            self._is_mentioned[column] = any(
+                map(pattern.search, chain([self.arguments_text.encode()], texts))
+            )
+        return self._is_mentioned[column]
+
+    def _is_imported_library(self, path: str) -> bool:
+        """An import adds its module to `sys.modules` before it reads the file."""
+        return any(
+            f"{path}/".startswith(f"{library}/")
+            and (origin := getattr(sys.modules.get(Path(library).stem), "__file__", None))
+            and Path(origin).resolve().is_relative_to(os.path.realpath(library))
+            for library in self.library_paths
         )
 
     def _find_uncovered_path(self, names: Iterable[str]) -> str | None:
@@ -52,6 +81,7 @@ class StageCoverage:
                         and not f"{path}/".startswith(self.exempt_prefixes)
                         and is_pipeline_script(Path(path), Path(directory))
                         and os.path.realpath(path) not in self.real_paths
+                        and not self._is_imported_library(path)
                     ):
                         return str(Path(directory_name, os.path.relpath(path, directory)))
         return None
@@ -70,12 +100,16 @@ def build_coverages(
             paths = frozenset(map(os.path.realpath, modules + declared_paths))
             directories = _find_checked_directories(modules, directory)
             prefixes = tuple(f"{path}/" for path in _list_exempt_paths(modules, verified_paths, directories))
-            parents = {
-                path.parent for path in modules + declared_paths if is_pipeline_script(path, directory)
-            }
-            coverages[name] = StageCoverage(
-                directories, paths & verified_paths, prefixes, frozenset(map(str, parents | {directory}))
-            )
+            libraries = tuple(_list_libraries(modules, directories))
+            coverages[name] = StageCoverage(directories, paths & verified_paths, prefixes, libraries)
+            if stage.command and name == "image":
+                covered = {*modules, *declared_paths}
+                coverages[name] = replace(
+                    coverages[name],
+                    script_directories=frozenset(find_script_directories(spec, name, covered, directory)),
+                    text_paths=tuple(covered),
+                    arguments_text=str((stage.command, spec.get_parameters(name))),
+                )
     return coverages
 
 
@@ -104,13 +138,6 @@ def _list_exempt_paths(
     roots = {*map(os.path.abspath, names), *map(os.path.realpath, names)}
     parents = {parent for path in modules for parent in (*path.parents, *path.resolve().parents)}
     prefixes = tuple(f"{directory}/" for directory in directories)
-    for name in set(map(os.path.realpath, sys.path)):
-        if os.path.isabs(directories.get(name, "")):  # A linked module's target is beside other libraries.
-            yield from (
-                path
-                for path in Path(name).iterdir()
-                if path not in parents and (path.suffix == ".py" or os.path.isfile(path / "__init__.py"))
-            )
     for root in (Path(name) for name in roots if name.startswith(prefixes)):
         if root not in parents:
             yield root
@@ -120,6 +147,16 @@ def _list_exempt_paths(
                 for path in root.iterdir()
                 if path not in parents and os.path.realpath(path) not in verified_paths
             )
+
+
+def _list_libraries(modules: list[Path], directories: Mapping[str, str]) -> Iterator[str]:
+    """Yield the modules and packages that Python can import from beside a linked module's target."""
+    for name in set(map(os.path.realpath, sys.path)):
+        if os.path.isabs(directories.get(name, "")):
+            for path in Path(name).iterdir():
+                is_own = any(module.resolve().is_relative_to(path) for module in modules)
+                if not is_own and (path.suffix == ".py" or os.path.isfile(path / "__init__.py")):
+                    yield str(path)
 
 
 def _list_names(event: str, arguments: tuple[Any, ...]) -> list[str]:

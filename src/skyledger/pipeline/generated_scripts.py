@@ -14,6 +14,7 @@ _TOKEN = re.compile(
 _DIRECTORY_CHANGE = re.compile(r"\b(?:cd|pushd|popd)\b")
 _COMPUTED_PATH = re.compile(r"[^(`]*\$[\w{][^(`]*")  # A substituted command may run a script.
 _ASSIGNMENT = re.compile(r"(\w+)=[^(`]*")
+_OVERWRITING_OPTION = re.compile(r"-[afpvLT]+|--(?:force|verbose)?")
 _COMMAND_SEPARATORS = frozenset({*";&|()\n", "&&", "||", ";;"})
 _BLOCK_ENDS = {"then": "fi", "do": "done", "case": "esac", "{": "}", "(": ")"}
 _LIST_END = ";"  # Ends the conditional part of `a && b` and `a || b`.
@@ -80,7 +81,7 @@ def _find_generated_tokens(tokens: list[str], words: list[str]) -> set[int]:
         is_keyword = not command and token in (*_BLOCK_ENDS, *_BLOCK_ENDS.values(), "else", "elif")
         if token in _COMMAND_SEPARATORS or is_keyword or token == "{":  # As in `function NAME {`.
             targets = [after for before, after in pairwise(command) if tokens[before] in (">", "&>", "tee")]
-            if command and tokens[command[0]] in ("cp", "mv"):
+            if _overwrites_last_argument([words[item] for item in command]):
                 targets.append(command[-1])
             targets = [target for target in targets if _COMPUTED_PATH.fullmatch(words[target])]
             indexes.update(targets)
@@ -94,6 +95,12 @@ def _find_generated_tokens(tokens: list[str], words: list[str]) -> set[int]:
         elif words[index] in written_paths:
             indexes.add(index)
     return indexes
+
+
+def _overwrites_last_argument(words: list[str]) -> bool:
+    """Any other option or operand may keep the file, as `-n` does, or make it a source, as `-t` does."""
+    operands = [word for word in words[1:] if not _OVERWRITING_OPTION.fullmatch(word)]
+    return words[:1] in (["cp"], ["mv"]) and len(operands) == 2 and not operands[0].startswith("-")
 
 
 def _normalize_token(token: str) -> str:

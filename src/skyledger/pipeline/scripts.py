@@ -9,7 +9,6 @@ import os
 import re
 from collections.abc import Collection, Iterable, Iterator
 from functools import partial
-from itertools import chain
 from pathlib import Path
 
 from skyledger.pipeline import imports
@@ -22,7 +21,8 @@ _SCRIPT_SUFFIX = re.compile(rf"\.(?:{'|'.join(suffix[1:] for suffix in _SCRIPT_S
 _INSTALLATION_MARKERS = ("pyvenv.cfg", "conda-meta")
 _WORD = re.compile(r"[\w./+@*-]{1,255}")
 _LETTER = re.compile(r"[^\W\deE]")  # A number may have an exponent.
-_COMMENT = re.compile(r"(?:^|\s)#.*", re.MULTILINE)
+# Group 1 is quoted text, which has no comment. Nor is the `#2` of an unquoted `run #2` one.
+_COMMENT = re.compile(r"""("(?:\\.|[^"\\\n])*"|'[^'\n]*')|^#.*|\s#(?!\d).*""", re.MULTILINE)
 _EXPANSION = re.compile(r"\$\([^()]*\)|`[^`]*`|\$\{(?!\w+\})[^{}]*\}")  # The innermost, if they are nested.
 _DEFAULT_VALUE = re.compile(r"\$\{\w+:?[-=]((?:[^{}]|\{\w+\})*)\}")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\d|\w+)")
@@ -72,7 +72,7 @@ class ScriptFinder:
         self.paths: set[Path] = set()
         self._directory, self._real_directory = directory, os.path.realpath(directory)
         self._module_patterns: set[str] = set()
-        self._named_directories = {directory}  # Those to which code may append a name from data.
+        self.named_directories = {directory}  # Those to which code may append a name from data.
         self._module_roots: set[Path] = set()  # The directories that code may add to Python's search path.
 
     def add_file(self, path: Path) -> None:
@@ -104,7 +104,7 @@ class ScriptFinder:
 
     def add_shell_text(self, text: str, parent: Path) -> None:
         """`text` is a command line, or a script of the directory `parent` in any language but Python."""
-        text = re.sub("""["']""", "", _COMMENT.sub("", text))
+        text = re.sub("""["']""", "", _COMMENT.sub(r"\1", text))
         text += "\n" + _DEFAULT_VALUE.sub(r"\1", text)
         while _EXPANSION.search(text):  # A substituted command may run a script too.
             commands = [
@@ -121,21 +121,27 @@ class ScriptFinder:
 
     def add_data(self, texts: Iterable[str], paths: Iterable[Path]) -> None:
         """Add the scripts that `texts` or the settings files `paths` name. Call it after adding the code."""
-        paths = list(paths)
-        words = set[str]().union(*map(_list_data_words, chain(texts, map(_read_settings, paths))))
-        words = {self._remove_directory(word) for word in words}
-        self._named_directories.update(path.parent for path in paths)
+        unread = {path: _read_settings(path) for path in paths}
+        words = set[str]().union(*map(list_data_words, texts))
+        self.named_directories.update(path.parent for path in unread)
         searched: set[Path] = set()
-        while directories := self._named_directories - searched:  # An added script may name further ones.
-            searched |= directories
-            for directory in directories:
-                # A table has too many words for a call of `glob` each.
-                names = set(glob.glob("*", root_dir=directory))
-                for word in words:
-                    if word.lstrip("./").partition("/")[0] in names:
-                        for path in _match_word(word, [directory]):
-                            if is_pipeline_script(path, self._directory):
-                                self.add_file(path)
+        while self.named_directories != searched:  # An added script may name further directories.
+            searched = set(self.named_directories)
+            entries = [path for directory in searched for path in _list_entries(directory)]
+            markers = {path.name + "/" * path.is_dir() for path in entries if not path.suffix}
+            for path in [path for path, text in unread.items() if _can_name_script(text, markers)]:
+                words |= list_data_words(_COMMENT.sub(r"\1", unread.pop(path)))
+            names = {path.name for path in entries}
+            candidates = {  # A table has too many words for a call of `glob` each.
+                word
+                for word in map(self._remove_directory, words)
+                if "*" in word or _SCRIPT_SUFFIX.search(word) or word.lstrip("./").partition("/")[0] in names
+            }
+            self.named_directories |= self._list_directories(candidates, self._directory)
+            for word in candidates:
+                for path in match_data_word(word, searched):
+                    if is_pipeline_script(path, self._directory):
+                        self.add_file(path)
 
     def _remove_directory(self, word: str) -> str:
         """Make an absolute path under the pipeline's directory relative, also through a link to it."""
@@ -148,7 +154,7 @@ class ScriptFinder:
     def _add_words(self, words: set[str], sourced_words: set[str], parent: Path, text: str) -> set[Path]:
         """Return the directories that `text` may add to Python's search path."""
         directories = self._list_directories(words, parent)
-        self._named_directories |= directories
+        self.named_directories |= directories
         for word in sourced_words.union(filter(_SCRIPT_WORD.fullmatch, words)):
             is_named = bool(word.rpartition("/")[2].strip("*"))
             is_any_script = word in sourced_words and "/" in word and not word.strip("*/.")  # `. $HERE/$1`
@@ -210,17 +216,48 @@ def _match_word(word: str, directories: Collection[Path]) -> Iterator[Path]:
                 yield from map(directory.joinpath, glob.glob("/".join(parts[index:]), root_dir=directory))
 
 
+def match_data_word(word: str, directories: Collection[Path]) -> list[Path]:
+    """Return the paths that a word of a parameter, a settings file or a row can name under `directories`.
+
+    Code may replace the start of a path, as in `@ROOT@/flat.sh`, so the longest end that exists counts.
+    """
+    parts = word.split("/")
+    for index in range(len(parts) if Path(word).suffix in _SCRIPT_SUFFIXES else 1):
+        pattern = "/".join(parts[index:])
+        if "*" in pattern and not (_SCRIPT_WORD.fullmatch(pattern) and _has_literal_stem(pattern)):
+            break
+        if paths := list(_match_word(pattern, directories)):
+            return paths
+    return []
+
+
+def _has_literal_stem(pattern: str) -> bool:
+    """`*.py` would match unrelated scripts, unlike `flat*.py` or `steps/*.py`."""
+    return bool(_SCRIPT_SUFFIX.sub("", pattern).strip("*/._-"))
+
+
+def _list_entries(directory: Path) -> Iterator[Path]:
+    return map(directory.joinpath, glob.glob("*", root_dir=directory))
+
+
 def _read_settings(path: Path) -> str:
-    """Return "" for a binary file, or for a large one that has no script's suffix."""
+    """Return "" for a binary file."""
     if b"\0" in imports.read_source(path, 512):
         return ""
-    text = imports.read_source(path, MAX_SCRIPT_BYTES).decode(errors="replace")
-    # Splitting large tables into words would slow every load of the pipeline.
-    return text if len(text) <= MAX_SETTINGS_LENGTH or _SCRIPT_SUFFIX.search(text) else ""
+    return imports.read_source(path, MAX_SCRIPT_BYTES).decode(errors="replace")
 
 
-def _list_data_words(text: str) -> set[str]:
-    return set(filter(_LETTER.search, set(_WORD.findall(_COMMENT.sub("", text)))))
+def _can_name_script(text: str, markers: set[str]) -> bool:
+    """Splitting large tables into words would slow every load. `markers` start names without a suffix."""
+    return (
+        len(text) <= MAX_SETTINGS_LENGTH
+        or bool(_SCRIPT_SUFFIX.search(text))
+        or any(marker in text for marker in markers)
+    )
+
+
+def list_data_words(text: str) -> set[str]:
+    return set(filter(_LETTER.search, set(_WORD.findall(_VARIABLE.sub("*", text)))))
 
 
 def _list_main_modules(command: str) -> set[str]:

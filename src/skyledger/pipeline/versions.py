@@ -148,6 +148,20 @@ def _list_referenced_scripts(
     spec: PipelineSpec, key: str, covered: set[Path], directory: Path, site_values: Iterable[str] = ()
 ) -> tuple[str, ...]:
     """Return the further scripts that the stage's `covered` files can load, relative to `directory`."""
+    finder, modules = _search_scripts(spec, key, covered, directory, site_values)
+    return tuple(sorted(str(path.relative_to(directory)) for path in finder.paths - covered - modules))
+
+
+def find_script_directories(spec: PipelineSpec, key: str, covered: set[Path], directory: Path) -> set[Path]:
+    """Return the directories to which a command with the `covered` files may append a name from a row."""
+    values = _list_variable_values(spec.stages[key], covered, directory)
+    return _search_scripts(spec, key, covered, directory, values)[0].named_directories
+
+
+def _search_scripts(
+    spec: PipelineSpec, key: str, covered: set[Path], directory: Path, site_values: Iterable[str]
+) -> tuple[ScriptFinder, set[Path]]:
+    """Return the finished search, and the stage's modules."""
     stage = spec.stages[key]
     modules = set(_find_stage_modules(spec, key, directory).values())
     if stage.command is None:
@@ -164,14 +178,14 @@ def _list_referenced_scripts(
     if stage.command or finder.paths - modules:  # A function's own modules are checked while it runs.
         settings = (path for path in covered - finder.paths if path.is_relative_to(directory))
         finder.add_data(chain(_list_texts(spec.get_parameters(key)), site_values), settings)
-    return tuple(sorted(str(path.relative_to(directory)) for path in finder.paths - covered - modules))
+    return finder, modules
 
 
 def _list_texts(value: object) -> Iterator[str]:
     if isinstance(value, str):
         yield value
     elif isinstance(value, dict | list | tuple):
-        for item in value.values() if isinstance(value, dict) else value:
+        for item in value.items() if isinstance(value, dict) else value:
             yield from _list_texts(item)
 
 

@@ -1,7 +1,7 @@
 """Turns a command's placeholders into one job's arguments, and writes the files that they name."""
 
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Mapping
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -53,7 +53,8 @@ class ArgumentBuilder:
                 f"{{{uncovered}}} = {values[uncovered]!r} makes {template} name a file "
                 "that code_digest does not cover"
             )
-        self._check_row_values(value for name, value in values.items() if name.startswith("row."))
+        row = {name.removeprefix("row."): value for name, value in values.items() if name.startswith("row.")}
+        self._check_row_values(row, is_argument=True)
         argument = expand_placeholders(template, values.get)
         # With each text value masked, a prefix can only come from the template or from a negative number.
         masked = expand_placeholders(
@@ -63,16 +64,17 @@ class ArgumentBuilder:
             raise ProcessError(f"the argument {template} = {argument!r} would be read as an option")
         return argument
 
-    def _check_row_values(self, values: Iterable[object]) -> None:
+    def _check_row_values(self, row: Mapping[str, object], is_argument: bool) -> None:
         """The digest covers the scripts that parameters and settings name, but is independent of the rows."""
-        for value in values:
+        for column, value in row.items():
             if (
                 self._coverage
                 and isinstance(value, str)
-                and (name := self._coverage.find_named_script(value))
+                and (name := self._coverage.find_named_script(column, value, is_argument))
             ):
                 raise ProcessError(
-                    f"the job's row names {name}, {UNCOVERED_CODE_MESSAGE}; add it to pipeline.image.files"
+                    f"column {column!r} of the job's row names {name}, {UNCOVERED_CODE_MESSAGE}; "
+                    "add it to pipeline.image.files"
                 )
 
     def _get_value(self, placeholder: str) -> object:
@@ -101,7 +103,7 @@ class ArgumentBuilder:
         fields = {field.name: getattr(job, field.name) for field in dataclasses.fields(job)}
         fields["parameters"] = spell_non_finite_floats(dict(job.parameters))
         if isinstance(job, ImageJob):
-            self._check_row_values(job.row.values())
+            self._check_row_values(job.row, is_argument=False)
             return fields | {"row": dict(job.row)}
         inputs = [
             {
