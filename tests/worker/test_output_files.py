@@ -1,10 +1,14 @@
 """An unusable output fails only its attempt, and a pipeline's threads cannot hide a reader's warning."""
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from astropy.table import Table
 
+from skyledger.system import limits
 from skyledger.worker import output_files
+from skyledger.worker.failures import ProcessError
 from skyledger.worker.processes import output_memory
 from tests.worker.site import PATCH_BLOCK
 from tests.worker.test_isolation import build_command_keys, run_jobs
@@ -78,3 +82,42 @@ def test_output_that_exceeds_the_memory_of_the_worker_fails_the_attempt(install_
     monkeypatch.setattr(output_memory, "detect_memory_mib", lambda _: 100)
     run_jobs(site := install_function("return {'image': bytes(20 << 20), 'mask': b''}", **keys), 1)
     assert not site.completions and "do not fit in the worker's memory" in site.get_failure_messages()[0]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("file_format", ["gzip", "parquet"])
+def test_compressed_catalog_counts_with_its_decoded_size(
+    install_function, tmp_path, monkeypatch, file_format
+):
+    monkeypatch.setattr(output_memory, "detect_memory_mib", lambda _: 100)
+    monkeypatch.setattr(output_files, "read_catalog", None)  # The worker's own process must not parse it.
+    if file_format == "parquet":
+        pq.write_table(pa.table({"ra": np.ones(2 << 20), "dec": np.ones(2 << 20)}), tmp_path / "large")
+        script = f"cp {tmp_path}/large catalog"
+    else:
+        script = "(echo ra,dec; yes 10.25,1.5 | head -n 2000000) | gzip > catalog"
+    site = install_function("pass", stage="patch", **build_command_keys(f"{script}; touch coadd"))
+    run_jobs(site, 1, PATCH_BLOCK)
+    assert "do not fit in the worker's memory" in site.get_failure_messages()[0]
+
+
+@pytest.mark.slow
+def test_large_catalog_is_read_by_a_child(install_function, tmp_path, monkeypatch):
+    monkeypatch.setattr(output_files, "MAX_IN_PROCESS_TABLE_BYTES", 0)
+    monkeypatch.setattr(output_files, "read_catalog", None)
+    keys = build_command_keys("(echo ra,dec; echo {ra},{dec}) > catalog; touch coadd")
+    run_jobs(site := install_function("pass", stage="patch", **keys), 1, PATCH_BLOCK)
+    assert site.list_done_jobs(PATCH_BLOCK) == [0], site.get_failure_messages()
+
+
+@pytest.mark.parametrize(
+    ("limit_name", "usage_name"), [("memory.max", "anon"), ("memory.limit_in_bytes", "total_rss")]
+)
+def test_size_check_counts_other_processes_of_the_cgroup(tmp_path, monkeypatch, limit_name, usage_name):
+    monkeypatch.setattr(limits, "_iterate_cgroups", lambda _: [tmp_path])
+    (tmp_path / limit_name).write_text(str(8 << 30))
+    (tmp_path / "memory.stat").write_text(f"file {7 << 30}\n{usage_name} {1 << 30}\n")
+    output_memory.check_output_size(512 << 20)
+    (tmp_path / "memory.stat").write_text(f"file 0\n{usage_name} {7 << 30}\n")
+    with pytest.raises(ProcessError, match="do not fit"):
+        output_memory.check_output_size(512 << 20)

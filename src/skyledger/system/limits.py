@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -30,6 +31,16 @@ def detect_memory_mib(environment: Mapping[str, str]) -> int:
     for directory in _iterate_cgroups("memory"):
         limits += [limit >> 20 for limit in _read_limits(directory, "memory.max", "memory.limit_in_bytes")]
     return min(limits)
+
+
+def list_free_cgroup_bytes() -> list[int]:
+    """Return each cgroup's limit, less all its processes' anonymous memory. File pages are reclaimable."""
+    return [
+        limit - int(usage[1])
+        for directory in _iterate_cgroups("memory")
+        for limit in _read_limits(directory, "memory.max", "memory.limit_in_bytes")
+        if (usage := re.search(r"(?m)^(?:anon|total_rss) (\d+)", _read_text(directory / "memory.stat")))
+    ]
 
 
 def detect_time_limit(environment: Mapping[str, str], limit_s: float | None) -> int:

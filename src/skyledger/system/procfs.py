@@ -32,6 +32,12 @@ def list_descendants(pid: int) -> list[int]:
     return pids[1:]
 
 
+def maximize_oom_score() -> None:
+    """When memory runs out, the kernel then kills this process rather than the worker."""
+    with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
+        file.write("1000")
+
+
 def read_proc_file(path: str) -> bytes:
     with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
         return file.read()

@@ -91,6 +91,28 @@ def read_requested_table(path: Path, request: Request) -> Table:
         raise ValueError(f"cannot read the table: {error}") from error
 
 
+def is_larger_when_decoded(path: Path, byte_count: int) -> bool:
+    """Return whether the table has over `byte_count` bytes without compression, or that is unknown."""
+    if path.stat().st_size > byte_count:
+        return True
+    signature = _read_signature(path)
+    try:
+        if magic := next(filter(signature.startswith, _DECOMPRESSORS), None):
+            with _DECOMPRESSORS[magic](path) as source:
+                content = source.read(byte_count + 1)
+            return len(content) > byte_count or content.startswith(_FORMATS["parquet"])
+        if signature.startswith(_FORMATS["parquet"]):
+            import pyarrow.parquet as pq
+
+            metadata = pq.read_metadata(path)
+            groups = map(metadata.row_group, range(metadata.num_row_groups))
+            chunks = (group.column(index) for group in groups for index in range(group.num_columns))
+            return sum(max(8 * item.num_values, item.total_uncompressed_size) for item in chunks) > byte_count
+    except (OSError, ValueError, EOFError, lzma.LZMAError, zlib.error):
+        return True  # The reader describes the damage.
+    return False
+
+
 def _read_signature(path: Path) -> bytes:
     with path.open("rb") as file:
         return file.read(_SIGNATURE_BYTES).removeprefix(b"\xef\xbb\xbf")

@@ -1,8 +1,10 @@
 """Reads outputs that a command wrote to files, or that a function returned as paths."""
 
 import pickle
+import signal
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pyarrow as pa
@@ -12,12 +14,22 @@ from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.specs.pipeline import StageSpec
+from skyledger.system.procfs import maximize_oom_score
+from skyledger.tables.reader import is_larger_when_decoded
 from skyledger.tables.strict_warnings import monitor_filters
 from skyledger.worker.failures import OutputError
 
+MAX_IN_PROCESS_TABLE_BYTES = 16 << 20  # Parsing takes up to ten times a table's decoded size.
 
-def read_output_file(config: StageSpec, stage_name: str, name: str, path: Path) -> bytes | pa.Table:
-    """Raises `OutputError`."""
+
+def read_output_file(
+    config: StageSpec,
+    stage_name: str,
+    name: str,
+    path: Path,
+    check_table_size: Callable[[int], None] | None = None,
+) -> bytes | pa.Table:
+    """Raises `OutputError`. With `check_table_size`, a large table is parsed by a child and checked first."""
     try:
         if not path.is_file():
             subject = "the command exited with code 0" if config.command else "the function returned a path"
@@ -27,7 +39,10 @@ def read_output_file(config: StageSpec, stage_name: str, name: str, path: Path) 
         if size == config.max_file_bytes + 1:  # The writer has ignored the error of `RLIMIT_FSIZE`.
             raise ValueError(f"the file exceeds max_file_bytes = {config.max_file_bytes}")
         if stage_name == "patch" and name in (CATALOG_OUTPUT, *config.tables):
-            return _read_table(path, resolve_column_types(config, name))
+            types = resolve_column_types(config, name)
+            if check_table_size and is_larger_when_decoded(path, MAX_IN_PROCESS_TABLE_BYTES):
+                return _read_in_subprocess(path, types, check_table_size)
+            return _read_table(path, types)
         return path.read_bytes()
     except (OSError, ValueError) as error:
         raise OutputError(f"output {name!r}: {error}") from error
@@ -44,21 +59,37 @@ def _read_table(path: Path, types: dict[str, pa.DataType]) -> pa.Table:
     return _read_in_subprocess(path, types) if monitor.has_changed else table
 
 
-def _read_in_subprocess(path: Path, types: dict[str, pa.DataType]) -> pa.Table:
+def _read_in_subprocess(
+    path: Path, types: dict[str, pa.DataType], check_table_size: Callable[[int], None] | None = None
+) -> pa.Table:
     script = f"import sys; sys.path[:] = sys.argv[1:]; from {__name__} import serve_read; serve_read()"
     command = [sys.executable, "-c", script, *map(str, sys.path)]
-    process = subprocess.run(command, input=pickle.dumps((path, types)), stdout=subprocess.PIPE, check=False)
-    if process.returncode:
-        raise ValueError(str(subprocess.CalledProcessError(process.returncode, "serve_read")))
-    if isinstance(result := pickle.loads(process.stdout), str):
-        raise ValueError(result)
-    return result
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdin and process.stdout
+        try:
+            with process.stdin:
+                pickle.dump((path, types), process.stdin)
+            if isinstance(reply := pickle.load(process.stdout), str):
+                raise ValueError(reply)
+            if check_table_size:
+                check_table_size(reply)
+            return pickle.load(process.stdout)
+        except (EOFError, pickle.UnpicklingError) as error:
+            cause = ", as when memory runs out" if process.wait() == -signal.SIGKILL else ""
+            raise ValueError(f"the table's reader ended with code {process.returncode}{cause}") from error
+        finally:
+            process.kill()
 
 
 def serve_read() -> None:
-    """Answer `_read_in_subprocess` with a table, or with the message of an error."""
+    """Answer `_read_in_subprocess` with a table's size and the table, or with the message of an error."""
+    maximize_oom_score()
     try:
-        result = read_catalog(*pickle.load(sys.stdin.buffer))
-    except (OSError, ValueError) as error:
-        result = str(error)
-    pickle.dump(result, sys.stdout.buffer)
+        table = read_catalog(*pickle.load(sys.stdin.buffer))
+    except (OSError, ValueError, MemoryError) as error:
+        pickle.dump(str(error) or repr(error), sys.stdout.buffer)
+        return
+    pa.default_memory_pool().release_unused()
+    for reply in (table.nbytes, table):
+        pickle.dump(reply, sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
+        sys.stdout.buffer.flush()

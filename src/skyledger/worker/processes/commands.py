@@ -18,7 +18,7 @@ from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.child import ChildProcess
-from skyledger.worker.processes.output_memory import check_output_size
+from skyledger.worker.processes.output_memory import TABLE_COPY_COUNT, check_output_size
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
@@ -111,9 +111,14 @@ def _read_results(
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
-        return read_output_file(config, batch.stage_name, name, directory / config.get_file_name(name))
+        path = directory / config.get_file_name(name)
+        return read_output_file(config, batch.stage_name, name, path, check_table_size)
 
-    converter = ResultConverter(batch, config)
+    def check_table_size(table_bytes: int) -> None:
+        table_sizes.append(table_bytes)  # All of a job's tables are converted together.
+        check_output_size(sum(table_sizes), TABLE_COPY_COUNT)
+
+    converter, table_sizes = ResultConverter(batch, config), list[int]()
     try:
         check_output_size(byte_count)
         return converter.convert_job_results(

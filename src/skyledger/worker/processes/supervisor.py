@@ -27,6 +27,7 @@ from functools import partial
 from typing import NamedTuple
 
 from skyledger.system.file_versions import FileSnapshot
+from skyledger.system.procfs import maximize_oom_score
 from skyledger.worker.processes.memory import do_descendants_exceed
 from skyledger.worker.processes.writers import find_open_output
 
@@ -160,8 +161,7 @@ def _prepare_process(launch: Launch) -> None:
     with contextlib.suppress(ValueError):  # The site's own limit is lower.
         # The extra byte distinguishes a file that the limit has truncated.
         resource.setrlimit(resource.RLIMIT_FSIZE, (launch.max_file_bytes + 1, launch.max_file_bytes + 1))
-    with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:
-        file.write("1000")  # When memory runs out, the kernel kills a job rather than the worker.
+    maximize_oom_score()
     is_short = len(os.getcwdb()) <= MAX_TMPDIR_BYTES
     tempfile.tempdir = os.getcwd() if is_short else f"/proc/{os.getppid()}/cwd"
     os.environ.update(launch.environment, TMPDIR=tempfile.tempdir, PWD=os.getcwd())
