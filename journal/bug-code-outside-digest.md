@@ -43,3 +43,16 @@ in a wholly covered directory discards the running attempts.
 
 A script that a shared parameter or settings file merely mentions is now covered too, so sites need it, and a change to it reruns the stage.
 Only a file's first MiB is searched, and a file over 32 KiB only if it has a script's suffix: 70 MB of tables otherwise added 15 s to each load.
+
+**Fourth round.** An independent tester (a model) of those fixes found these. The same test files cover them.
+
+| Showed as | Cause | Fix |
+| --- | --- | --- |
+| A row's `flat.sh`, appended to `steps/`, ran a stale copy | Rows were matched in fewer directories than parameters | Rows, parameters and settings share `match_data_word` and the directories that code or data names |
+| So did `$PIPELINE/steps/flat.sh`, `flat*.sh`, a table's key, a name after `"run #2"`, and one without a suffix in a large file | Each was lost in splitting or filtering words | The longest end of a path that exists counts. Quoted text has no comment, in shell scripts too |
+| So did the target of `cp -n` | Any `cp` or `mv` counted as a write | Only one with two operands and known options does |
+| Stale reuse after a change to a script beside a linked module's target | Every module there was exempt | One is exempt once it is imported, which puts it in the environment digest |
+| "deep stack" in an unread column failed every job | Each word of `{job_file}` was checked | A column that the stage does not mention counts only if its value is a path |
+
+Covering every script of the directory would end the guessing, but `examples/swarp` would then rerun its images after a change to a test, and sites could not keep scripts of their own.
+In data, `*.sh` and `flat*` still name nothing, since `*.py` in a project's settings or `t*` in a formula would cover unrelated scripts.

@@ -10,8 +10,10 @@
 a command's or a function's, the worker compares twice their size with what its machine, cgroup, Slurm allocation and resource limits leave it (`output_memory.py`).
 Under a 1.5 GB limit, 610 MB completed and 660 MB failed by name, with no worker's exit.
 
-**Not covered.** The check ignores the memory of other processes in the cgroup, and the size of a catalog after decompression.
+**Second round.** An independent tester (a model) of that fix saw a 150 MiB CSV catalog take 1,212 MiB in a worker with 900 MiB, because the check used the file's size.
+A child, which the kernel kills before the worker, now parses a command's table of over 16 MiB without compression. The worker loads it only if four times its decoded size fits.
+The same worker then stayed at 93 MiB and failed the attempt; with 2,000 MiB it completed at 851 MiB. The check also subtracts the anonymous memory of the cgroup's other processes, which was tested only on mock cgroup files.
 
 **Tests.** `tests/worker/test_output_files.py`.
 
-**Cost.** None measured. Outputs are still held in memory.
+**Cost.** An interpreter start for each large table. Outputs are still held in memory.
