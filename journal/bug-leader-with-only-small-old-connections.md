@@ -12,7 +12,9 @@ A leader that can then neither send its log to the successor nor commit steps do
 **Rejected.** Watching the match index: it misses a leader that receives nothing, and peers cannot measure it, so a shared fault would cause elections.
 Asking peers only about the leader's failed targets: two nodes with different faults would hand over to each other for ever.
 
+The first version sent the padding beside the plain probe, on slow routes too. On links of 15 kB/s that broke a test of the finish estimate.
+
 **Tests.** `test_leader_whose_heartbeats_alone_arrive_hands_over`, and three more cases of `test_shared_fault_or_overload_causes_no_election`.
 
-**Cost.** Each leader makes four handshakes and exchanges 40 kB every 4 s, half of it between sites. Such a handover takes about 25 s.
+**Cost.** Each leader opens two connections and exchanges 20 kB every 4 s locally, and every 12 s between sites. Such a handover takes about 25 s.
 A route with round trips over 0.4 s is not judged by this probe.

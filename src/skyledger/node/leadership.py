@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.node.routes import PROBE_TIMEOUT_S, combine_probes, measure_routes, probe_connection
+from skyledger.node.routes import CONCLUSIVE_PROBE_S, PROBE_TIMEOUT_S, measure_routes, probe_connection
 from skyledger.protocol.leadership import (
     MEASURE_FITNESS,
     PING_PADDED,
@@ -34,7 +34,8 @@ from skyledger.system.concurrency import gather_pair, gather_results
 logger = logging.getLogger(__name__)
 
 ROUND_INTERVAL_S = 2.0
-CONNECTION_PROBE_ROUNDS = 2  # Every so many rounds, a leader connects to one local and one remote target.
+# Every so many rounds, a leader opens a connection to one target at its own site, and to one at another.
+LOCAL_CONNECTION_ROUNDS, REMOTE_CONNECTION_ROUNDS = 2, 6
 COMPARED_ROUND_COUNT = 2  # They follow the round in which the leader has found its deficit.
 SHARED_DEFICIT_INTERVAL_S = 10.0  # Between comparisons, while no peer is fitter and nothing changes.
 CALL_TIMEOUT_S = PROBE_TIMEOUT_S + 2.0
@@ -108,13 +109,16 @@ class LeadershipMonitor:
         return await self.measure_fitness(self._other_targets if query.probes_connections else ())
 
     async def measure_fitness(self, connection_targets: Sequence[str]) -> Fitness:
-        (probes, loop_delay_s), connections = await gather_pair(
-            measure_routes(self._network, self._node, self._other_targets),
-            gather_results(probe_connection(self._network, self._node, each) for each in connection_targets),
+        probes, loop_delay_s = await measure_routes(self._network, self._node, self._other_targets)
+        # The padding would delay concurrent probes, and would only add load to a slow route.
+        connection_targets = [target for target in connection_targets if probes[target].is_prompt]
+        connections = await gather_results(
+            probe_connection(self._network, self._node, target) for target in connection_targets
         )
         routes = {target: probe.is_reachable for target, probe in probes.items()} | {self._node: True}
         for target, can_connect in zip(connection_targets, connections, strict=True):
-            routes[target] = combine_probes(probes[target], can_connect)
+            is_conclusive = can_connect or probes[target].duration_s <= CONCLUSIVE_PROBE_S
+            routes[target] = can_connect if is_conclusive else None
         return Fitness(
             self._find_fault(),
             [target for target, is_reachable in routes.items() if is_reachable],
@@ -122,7 +126,7 @@ class LeadershipMonitor:
             self._ledger_group.leader,
             {target: probe.duration_s for target, probe in probes.items()},
             loop_delay_s,
-            [each for each in connection_targets if probes[each].is_reachable and routes[each] is False],
+            [each for each in connection_targets if routes[each] is False],
         )
 
     async def check_election(self, _caller: Identity, _request: None) -> bool:
@@ -143,9 +147,13 @@ class LeadershipMonitor:
         """Yield each round's targets of `probe_connection`, which costs too much to call for all of them."""
         local = [target for target in self._other_targets if self._cluster.nodes[target].site == self._site]
         remote = [target for target in self._other_targets if target not in local]
-        for index in itertools.count():
-            yield from [()] * (CONNECTION_PROBE_ROUNDS - 1)
-            yield [targets[index % len(targets)] for targets in (local, remote) if targets]
+        schedules = (local, LOCAL_CONNECTION_ROUNDS), (remote, REMOTE_CONNECTION_ROUNDS)
+        for index in itertools.count(1):
+            yield [
+                targets[index // period % len(targets)]
+                for targets, period in schedules
+                if targets and index % period == 0
+            ]
 
     def _find_fault(self) -> str | None:
         return self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter")
@@ -177,8 +185,9 @@ class LeadershipMonitor:
         self._round_started_at = get_time()
 
     async def _poll_peer(self, peer: str, query: FitnessQuery) -> Fitness | None:
+        timeout_s = CALL_TIMEOUT_S + (PROBE_TIMEOUT_S if query.probes_connections else 0.0)
         with suppress(RpcError):
-            return await self._network.call(peer, MEASURE_FITNESS, query, timeout_s=CALL_TIMEOUT_S)
+            return await self._network.call(peer, MEASURE_FITNESS, query, timeout_s=timeout_s)
         return None
 
     async def _hand_over(self, term: int, successor: str, fitness: Fitness) -> None:

@@ -26,13 +26,17 @@ LOOP_SAMPLE_INTERVAL_S = 0.05
 PADDING = bytes(10_000)  # Exceeds a jumbo frame.
 PADDED_PING_TIMEOUT_S = 4.0
 # With two handshakes, PROBE_CONNECTION takes three times as long as PROBE_ROUTE. Its failure is a fault if
-# that took at most the first of these, and is expected above the second. The gap keeps jitter from electing.
+# that took at most the first of these, and is skipped above the second. The gap keeps jitter from electing.
 CONCLUSIVE_PROBE_S, INCONCLUSIVE_PROBE_S = 0.8, 1.5
 
 
 class ProbeResult(NamedTuple):
     is_reachable: bool | None
     duration_s: float  # Two round trips.
+
+    @property
+    def is_prompt(self) -> bool:
+        return bool(self.is_reachable) and self.duration_s <= INCONCLUSIVE_PROBE_S
 
 
 def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
@@ -119,13 +123,6 @@ async def probe_connection(network: Network, node: str, target: str) -> bool | N
         )
     except RpcError as error:
         return _classify_connection_error(error)
-
-
-def combine_probes(route: ProbeResult, can_connect: bool | None) -> bool | None:
-    """Return whether a target is reachable, given the concurrent result of `probe_connection`."""
-    if can_connect or not route.is_reachable or route.duration_s > INCONCLUSIVE_PROBE_S:
-        return route.is_reachable
-    return can_connect if route.duration_s <= CONCLUSIVE_PROBE_S else None
 
 
 def _classify_connection_error(error: RpcError) -> bool | None:
