@@ -13,3 +13,5 @@ A pilot is stopped once for each run, which is told by its state and start time.
 **Test.** `tests/deploy/test_pilots.py`.
 
 **Cost.** `--count 0` waits while a pilot is COMPLETING.
+
+A tester (a model) of this fix found that a pilot held as `SPECIAL_EXIT` still stopped submissions, and that a draining pilot was cancelled when Slurm suspended it. Both are corrected.

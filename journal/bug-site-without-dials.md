@@ -20,3 +20,10 @@ Every 5 s of a campaign, one of the site's stores now probes other sites' stores
 and then gives up its blocks as in any stall. That time counts only while the other two sites' stores reach each other, because failed transfers alone do not show which side is at fault.
 
 The cost is that probe and two methods. A failover at the site restarts the timeout. Until the stall, the other sites' blocks that it reads may wait for its receipts.
+
+**Regression.** A tester (a model) of this fix paused the stores of both other sites. Their leaders got no probe result and kept reporting a route, so the healthy site
+counted itself as isolated, and revoked its 400 done jobs when they returned. A route now counts only for 20 s after a successful probe.
+A stalled site also keeps its blocks for 30 s after another site has become able to work, since the outage may have been shared.
+Tests: `test_outage_of_the_other_sites_stores_revokes_nothing`, and `tests/registry/test_reassignment.py`.
+
+The same tester had a site fenced because only its leader dropped large inbound segments. [The probes of large segments](bug-unfit-leader-keeps-leading.md), added meanwhile, make that leader hand over, and the script passes.

@@ -94,6 +94,26 @@ def test_requeued_pilot_is_stopped_again(queue, state, elapsed_s, is_seen_comple
     assert queue.stopped_ids == [0, 0]
 
 
+@pytest.mark.parametrize("state", ["SPECIAL_EXIT", "COMPLETING", "SUSPENDED"])
+def test_young_pilot_that_does_not_run_stops_no_submission(queue, state):
+    pool = PilotPool(queue, 2, drain_s=600)
+    pool.reconcile_queue(0)
+    queue.set_state(0, state, 0)
+    queue.set_state(1, "FAILED", 1)
+    for now in range(1, 30):
+        pool.reconcile_queue(now)
+    assert len(queue.pilots) == 3
+
+
+def test_suspension_of_a_draining_pilot_does_not_cancel_it(queue):
+    queue.set_state(queue.submit_pilot(), "RUNNING", 10)
+    pool = PilotPool(queue, 0, drain_s=600)
+    pool.reconcile_queue(0)
+    queue.set_state(0, "SUSPENDED", 20)
+    pool.reconcile_queue(30)
+    assert queue.stopped_ids == [0]
+
+
 def test_pilots_that_squeue_omits_are_not_submitted_again(queue):
     queue.list_pilots = list
     pool = PilotPool(queue, 2, drain_s=600)

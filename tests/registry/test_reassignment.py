@@ -51,12 +51,12 @@ class ReassigningSite(SiteHarness):
     def __init__(self, owner=NORTHMOOR, graph=GRAPH):
         super().__init__(LedgerHarness([owner] * 5, graph, fence_after_s=100, reassign="all"))
         self.reassigner = ReassignmentMachine(self.machine)
-        self.peer_worker_sizes = ()
+        self.peer_worker_sizes, self.peer_capacity = (), LARGE
 
     def observe_sites(self, now, capacity=LARGE, is_ledger_fresh=True, **silent_seconds):
         """Return the last instruction, unless it only withholds blocks."""
         self.copy_ledger()
-        peer_capacity = replace(LARGE, worker_sizes=self.peer_worker_sizes)
+        peer_capacity = replace(self.peer_capacity, worker_sizes=self.peer_worker_sizes)
         reports = {
             site: SiteReport(site, (1, 1), self.machine.ledger.sequence, CAMPAIGN, capacity=item)
             for site, item in ((NORTHMOOR, capacity), (LYRA, peer_capacity))
@@ -201,6 +201,15 @@ def test_site_without_workers_keeps_its_finished_blocks_until_its_stores_stall_t
     assert site.observe_sites(1000, capacity) is None
     assert [site.observe_sites(now, Capacity()) for now in (1001, 1201)] == [None, None]
     assert list_blocks(site.observe_sites(1202, Capacity())) == [P0, I0, BORDER]
+
+
+def test_stalled_site_gets_time_to_recover_after_an_outage_of_all_sites():
+    site = ReassigningSite()
+    site.peer_capacity = Capacity()
+    assert [site.observe_sites(now, Capacity()) for now in (0, 1000)] == [None, None]
+    site.peer_capacity = LARGE
+    assert site.observe_sites(1020, Capacity()) is None
+    assert site.observe_sites(1031, Capacity()).reason == MoveReason.STALL
 
 
 def test_pause_is_no_stall():

@@ -342,6 +342,22 @@ def test_a_site_whose_stores_are_cut_off_gives_its_blocks_away(cut: Cut, is_inbo
 
 @pytest.mark.slow
 @simulate_long_jobs
+async def test_outage_of_the_other_sites_stores_revokes_nothing(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster, done_job_count=1)
+    hosts = [host for host in cluster.list_hosts(role=Role.STORE) if not host.name.startswith(LYRA)]
+    for host in hosts:
+        host.kill()
+    await asyncio.sleep(100)
+    assert "stores of lyra have no route" not in str((await cluster.operators[LYRA].get_status()).problems)
+    for host in hosts:
+        host.start()
+    await asyncio.sleep(40)
+    history = (await cluster.operators[LYRA].get_records()).history
+    assert (LYRA, MoveReason.STALL) not in [(event.previous_owner, event.reason) for event in history]
+
+
+@pytest.mark.slow
+@simulate_long_jobs
 async def test_no_site_gives_up_its_blocks_while_all_stores_are_cut_off(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster, done_job_count=1)
     for site in (LYRA, NORTHMOOR):

@@ -15,6 +15,7 @@ START_TOLERANCE_S = 5.0  # A slower squeue only causes a repeated signal.
 UNLISTED_TIMEOUT_S = 3600.0  # A submitted pilot that squeue has never listed counts as pending for this long.
 UNLISTED_REASON = "not listed by squeue"
 FAILED_STATES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY")
+SUSPENDED_STATES = ("SUSPENDED", "STOPPED", "SIGNALING")  # The same run continues afterwards.
 ENDED_STATES = (*FAILED_STATES, "CANCELLED", "COMPLETED", "PREEMPTED", "TIMEOUT")
 
 
@@ -37,7 +38,7 @@ class _Run(NamedTuple):
 
     def is_same(self, other: "_Run") -> bool:
         is_restarted = self.state == "RUNNING" and abs(self.started_at - other.started_at) > START_TOLERANCE_S
-        return self.state == other.state and not is_restarted
+        return other.state in SUSPENDED_STATES or (self.state == other.state and not is_restarted)
 
 
 class PilotPool:
@@ -124,8 +125,8 @@ class PilotPool:
             return MAX_SUBMISSIONS_PER_ROUND
         awaits_outcome = any(
             pilot.elapsed_s < STABLE_UPTIME_S
-            if pilot.state != "PENDING"
-            else now < self._trial_deadlines.get(pilot.job_id, 0) and "held" not in pilot.reason.lower()
+            if pilot.state == "RUNNING"
+            else now < self._trial_deadlines.get(pilot.job_id, 0) and not _is_held(pilot)
             for pilot in pilots
         )
         is_trial_unlisted = not self._trial_deadlines.keys().isdisjoint(self._unlisted_deadlines)
@@ -134,6 +135,10 @@ class PilotPool:
     def _is_draining(self, pilot: Pilot) -> bool:
         is_near_limit = pilot.state == "RUNNING" and pilot.remaining_s <= self._drain_s + MAX_SIGNAL_ADVANCE_S
         return is_near_limit or pilot.job_id in self._stopped_runs
+
+
+def _is_held(pilot: Pilot) -> bool:
+    return pilot.state in ("SPECIAL_EXIT", "REQUEUE_HOLD") or "held" in pilot.reason.lower()
 
 
 def _group_by_reason(reasons: dict[int, str]) -> dict[str, list[int]]:

@@ -95,7 +95,7 @@ class SiteReport(Message, frozen=True):
     drain_dependencies: dict[str, int] = msgspec.field(default_factory=dict)
     drain_return_counts: dict[str, int] = msgspec.field(default_factory=dict)  # Identify those drains.
     ledger_age_s: float = 0.0  # Since the site last had a ledger quorum. Infinite if its leader has had none.
-    has_store_route: bool = True  # The latest probe between its stores and another site's succeeded.
+    has_store_route: bool = False  # A probe between its stores and another site's has just succeeded.
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

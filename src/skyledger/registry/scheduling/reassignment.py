@@ -65,6 +65,7 @@ class ReassignmentMachine:
         self._site = registry.site
         self._stalled_since: float | None = None
         self._stores_stalled_since: float | None = None  # Set only while `_stalled_since` is.
+        self._no_recipient_at = -math.inf  # When no live site could work.
         self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
         self._oversized_since: dict[Resources, float] = {}  # By the demand that no worker fits.
         self._pending_reason = MoveReason.REBALANCE  # Of the latest `PendingReassignment`, unless drained.
@@ -178,7 +179,10 @@ class ReassignmentMachine:
 
     def _plan_stall_reassignment(self, campaign: SiteCampaign, reports: Reports, now: float) -> list[Move]:
         """Give up what this site has long been unable to finish, since nobody will fence it."""
-        if self._stalled_since is None or not any(item.capacity.can_work for item in reports.values()):
+        if not any(item.capacity.can_work for item in reports.values()):
+            self._no_recipient_at = now
+        # After an outage that all sites shared, this one may only be recovering a moment later.
+        if self._stalled_since is None or now - self._no_recipient_at <= MIN_STALL_S:
             return []
         timeout_s = self._compute_stall_timeout(campaign, may_recover=True)
         if now - self._stalled_since <= timeout_s:
