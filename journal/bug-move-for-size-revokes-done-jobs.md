@@ -38,3 +38,6 @@ Two cheaper designs were later run on the bug's script, with real processes, and
 | Start a block only where `max_memory_gb` fits (emulated with `memory_gb = max_memory_gb`) | No job was revoked and the campaign completed, but the small site ran none of the 92 jobs. It would idle even if no job outgrew it, and jobs that outgrow a time limit would still move |
 
 Patch jobs that were done with a catalog schema that did not become the campaign's also still run again.
+
+A drained site whose workers have all exited has the same cause and timeout: its partly done blocks move whole. A review of the manual found this,
+and `test_drain_without_workers_revokes_no_done_job` is its expected failure. Keeping those blocks would stop an unattended campaign, as above.

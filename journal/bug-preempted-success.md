@@ -35,3 +35,7 @@ A prototype ran four jobs under a tracer that recorded each SIGTERM:
 
 So no observer can tell the test's case from correct jobs, and discarding on any such death would stall those. A tracer could recognize a sender outside the job,
 but Linux ignores setuid under it, which breaks container runtimes, and a job could not use a debugger. The job must check its subprocesses' exit codes.
+
+**Open: a signal that recurs.** A review of the changed tests found that the regression's fix accepts a partial output if SIGTERM reaches a function and its subprocess,
+but not the supervisor or the worker, in two successive runs. From then on that worker accepts the stage's results after a single such signal.
+The function cannot tell this from `kill 0`. `test_partial_output_does_not_count_if_a_function_is_terminated_in_two_runs` is the expected failure.

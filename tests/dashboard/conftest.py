@@ -66,8 +66,7 @@ def snapshots():
         lyra, northmoor = (create_poller(cluster, site) for site in ("lyra", "northmoor"))
         tasks = [asyncio.create_task(poller.run()) for poller in (lyra, northmoor)]
         take_snapshot = partial(record_snapshot, cluster)
-        # Problems from the nodes' start may outlast the first ledger quorum.
-        await take_snapshot("idle", lyra, lambda view: not view.status.stale and not view.problems)
+        await take_snapshot("idle", lyra, lambda view: not view.status.stale)
         await start_campaign(cluster, done_job_count=24)
         cluster.isolate_site("northmoor")
         await take_snapshot(

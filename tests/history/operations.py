@@ -92,7 +92,7 @@ class RacingOperator:
         if self._uses_command_line:
             await self._runner.run_action("pause" if is_paused else "resume", "--local")
         else:
-            await self._client.set_site_pause(is_paused=is_paused)
+            await self._client.set_site_pause(is_paused=is_paused, reason=create_reason())
 
     async def _drain_site(self) -> None:
         site = self._client.site

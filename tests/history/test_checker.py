@@ -85,6 +85,16 @@ def append_action(entry: str) -> Callable[[Example], object]:
     return lambda example: example.replies["last records"]["actions"].append(entry)
 
 
+def log_local_pause(entry_count: int, *, is_refused: bool = False) -> Callable[[Example], None]:
+    def edit_example(example: Example) -> None:
+        example.requests["local pause"]["reason"] = "command local pause"
+        example.replies["last records"]["actions"] += ["command local pause"] * entry_count
+        if is_refused:
+            fail_call("local pause", "invalid")(example)
+
+    return edit_example
+
+
 def edit_reply(name: str, **fields: object) -> Callable[[Example], object]:
     return lambda example: example.replies[name].update(fields)
 
@@ -212,6 +222,9 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "applied twice": append_action("command pause"),
         "never sent": append_action("command other"),
         "refused and applied": fail_call("pause", "invalid"),
+        "local pause applied twice": log_local_pause(2),
+        "local pause refused and applied": log_local_pause(1, is_refused=True),
+        "local pause without its reason": append_action("pause_local"),
     },
     "check_audit_order": {
         "acknowledged and absent": edit_reply("pause records", actions=[]),

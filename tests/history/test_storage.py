@@ -45,3 +45,23 @@ def test_promises_hold_with_one_site_on_each_backend(tmp_path: Path) -> None:
     for path in manifest_paths:
         if any(row["site"] == "lyra" and row.get("catalog_size") for row in pq.read_table(path).to_pylist()):
             assert list(lyra_directory.glob(f"{int(path.stem.removeprefix('block-'))}/*+published+*"))
+
+
+@pytest.mark.slow
+@runs_cluster
+def test_published_packs_are_on_the_shared_filesystem_of_the_site_that_ran_them(tmp_path: Path) -> None:
+    """Only Lyra has workers, so no shard can move away."""
+    scenario = load_scenario(CAMPAIGN_PATH)
+    exposures = scenario.campaign.exposures
+    campaign = replace(
+        scenario.campaign,
+        exposures=replace(exposures, synthetic=replace(exposures.synthetic, count=2)),
+        shares={"lyra": 1, "westhaven": 0, "northmoor": 0},
+    )
+    workers = {"lyra": 1, "westhaven": 0, "northmoor": 0}
+    testbed = replace(scenario.testbed, workers=workers, storage={"lyra": "shared"})
+    scenario = replace(scenario, campaign=campaign, testbed=testbed)
+    assert run_checked_scenario(scenario, tmp_path, Workload()).errors == []
+    data_directory = tmp_path / "cluster" / "data"
+    assert not list(data_directory.glob("lyra-*/files/*"))
+    assert list(data_directory.glob("lyra-storage/*/lyra/files/history/*/*+published+*"))

@@ -27,6 +27,7 @@ SAMPLE_INTERVAL_S = 5.0
 WARM_UP_S = 20.0
 MEASUREMENT_S = 30.0
 ONSET_S = 25.0  # Queues fill, and the delay from done to accepted grows to its new value.
+EARLY_WINDOW_S = (10.0, 40.0)  # After the onset. Acceptance must keep its normal rate even then.
 RECOVERY_S = 30.0
 REBOOT_S = 4.0
 MAX_RESULT_AGE_S = 4.0  # A worker with an older undelivered result must start no job.
@@ -186,10 +187,13 @@ async def run_overload(cluster: SimulatedCluster, overload: Overload) -> None:
     try:
         before = await meter.measure_period(MEASUREMENT_S)
         cluster.pipeline.job_seconds = NORMAL_JOB_S / overload.load_factor
+        onset_index = len(meter.samples) - 1
         onset = await meter.measure_period(ONSET_S)
         _cut_power(cluster, overload.power_loss)
         during = await meter.measure_period(overload.duration_s - ONSET_S)
         _check_backpressure(overload, meter.samples)
+        if overload.power_loss is PowerLoss.NONE:
+            _check_early_acceptance(overload, meter.samples[onset_index:])
         cluster.pipeline.job_seconds = NORMAL_JOB_S
         recovery = await meter.measure_period(RECOVERY_S)
         after = await meter.measure_period(MEASUREMENT_S)
@@ -202,6 +206,14 @@ def _check_backpressure(overload: Overload, samples: list[Counter]) -> None:
     open_job_count = max(sample["started"] - sample["done"] for sample in samples)
     max_count = overload.worker_count * (2 + MAX_RESULT_AGE_S * overload.load_factor / NORMAL_JOB_S)
     check_rule("R15", open_job_count <= max_count, "%d started jobs were not done", open_job_count)
+
+
+def _check_early_acceptance(overload: Overload, samples: list[Counter]) -> None:
+    """`samples` starts at the onset."""
+    start, end = (samples[round(time_s / SAMPLE_INTERVAL_S)] for time_s in EARLY_WINDOW_S)
+    rate = (end["accepted"] - start["accepted"]) / (end["time"] - start["time"])
+    min_rate = MIN_RATE_RATIO * overload.worker_count / NORMAL_JOB_S
+    check_rule("R15", rate >= min_rate, "accepted/s after the onset %.1f, below %.1f", rate, min_rate)
 
 
 def _check_periods(

@@ -93,8 +93,17 @@ async def test_shortage_is_reported_across_a_failover_until_the_stores_return(cl
         leader.kill()
     await asyncio.sleep(5)
     await wait_for_problems(cluster, "release dr1 is short of copies", "the stores of westhaven")
-    for host in (*hosts, *leaders):  # A registry node that is down is a problem too.
+    for host in hosts:
         host.start()
+    async with asyncio.timeout(cluster.settings.liveness_timeout_s):
+        for operator in cluster.operators.values():  # Only the stopped registry nodes may remain problems.
+            while not all(
+                any(leader.name in problem for leader in leaders)
+                for problem in (await operator.get_status()).problems
+            ):
+                await asyncio.sleep(0.1)
+    for leader in leaders:
+        leader.start()
     await wait_for_problems(cluster)
 
 

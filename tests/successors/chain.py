@@ -90,18 +90,19 @@ class Campaign:
 
 
 class Chain:
-    def __init__(self, root: Path, seed: int):
+    def __init__(self, root: Path, seed: int, *, has_workers_at_all_sites: bool = False):
         self._root, self._seed, self._random = root, seed, Random(seed)
         self._survey = Survey.create_survey(root, self._random)
         # With several sites, a job also runs again if its block gets an owner that lacks the result.
         self._shares = dict.fromkeys(SITES if self._random.random() < 0.3 else SITES[:1], 1)
+        self._worker_sites = SITES if has_workers_at_all_sites else tuple(self._shares)
         self._campaigns: list[Campaign] = []
         self._path = root / "pipeline/campaign.toml"
         self.log: list[str] = []
         self.counts = Counter()
 
     def run_chain(self, successor_count: int):
-        with start_cluster(self._root, self._shares):
+        with start_cluster(self._root, self._worker_sites):
             self._run_campaigns(successor_count)
 
     def _run_campaigns(self, successor_count):
@@ -199,7 +200,10 @@ class Chain:
         for (stage, job), row in campaign.rows.items():
             self.counts["reused jobs" if row["reused_from"] else "jobs that ran"] += 1
             earlier = parent.rows.get((stage, job))
-            if not earlier or get_digest(earlier) != get_digest(row) or len(self._shares) > 1:
+            if not earlier or get_digest(earlier) != get_digest(row):
+                continue
+            if len(self._worker_sites) > 1 and earlier["site"] != row["site"] and not row["reused_from"]:
+                self.counts["jobs that ran at another site"] += 1
                 continue
             is_rejected = {"stage": stage, "version": earlier["pipeline_version"]} in rules
             is_rejected |= stage == "image" and {"exposure": job} in rules

@@ -1,6 +1,6 @@
 """The audit log is one linearizable order of exactly the commands that took effect."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,21 +14,15 @@ LEDGER_EVENTS = ("submit", "rejoin", PUBLICATION)
 def check_command_outcomes(history: History, _release: Release) -> Iterator[str]:
     """However often it was sent, a command is logged at most once, and never if it was refused."""
     log = ActionLog(history)
-    local_requests = [call.request.data for call in history.calls["site.pause"]]
-    local_counts = Counter({request["reason"] for request in local_requests if request.get("reason")})
-    local_counts.update(  # Without a reason, a repeated request looks like another command.
-        "pause_local" if request["is_paused"] else "resume_local"
-        for request in local_requests
-        if not request.get("reason")
-    )
+    attempts = defaultdict(list, log.attempts)
+    for call in history.calls["site.pause"]:
+        attempts[call.request.data.get("reason")].append(call)
     for entry, count in Counter(log.entries).items():
-        if count <= local_counts[entry]:
-            continue
         if count > 1 and entry != "rejoin":
             yield f"the audit log has {entry!r} {count} times"
-        if entry not in log.attempts and entry not in LEDGER_EVENTS:
+        if entry not in attempts and entry not in LEDGER_EVENTS:
             yield f"the audit log has {entry!r}, which no operator sent"
-        for call in log.attempts.get(entry, ()):
+        for call in attempts.get(entry, ()):
             if call.error and call.error.data["code"] == "invalid":
                 yield f"{call} was refused, but is in the audit log"
 
