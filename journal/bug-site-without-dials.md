@@ -27,3 +27,6 @@ A stalled site also keeps its blocks for 30 s after another site has become able
 Tests: `test_outage_of_the_other_sites_stores_revokes_nothing`, and `tests/registry/test_reassignment.py`.
 
 The same tester had a site fenced because only its leader dropped large inbound segments. [The probes of large segments](bug-unfit-leader-keeps-leading.md), added meanwhile, make that leader hand over, and the script passes.
+
+**Second regression.** That tester also had a working site fenced by delaying each of its registry's fsyncs by 1.5 s. Its copy of the ledger never caught up within the 2 s
+of one read, so its age grew without bound. A read now counts whenever the copy reaches it, which makes the age the real lag (`tests/registry/test_ledger_link.py`).

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from skyledger.config.redaction import redact_credentials
 from skyledger.ledger.exclusions import ActionEffect, iterate_effects
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import control
@@ -54,7 +55,7 @@ def list_pending_pauses(
             pause.time,
             site,
             pause.operator,
-            pause.reason,
+            redact_credentials(pause.reason),  # Clients of earlier builds did not.
             control.PausedLocally() if pause.is_paused else control.ResumedLocally(),
         )
         for pause in pauses

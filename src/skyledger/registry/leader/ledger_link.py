@@ -1,6 +1,7 @@
 """Copies the ledger into the site's log, and carries the site's commands to the ledger."""
 
 import asyncio
+import math
 import time
 from collections import deque
 
@@ -17,6 +18,7 @@ CONFIRM_INTERVAL_S = 0.25
 MAX_COPY_AGE_S = 2.0  # With an older confirmation, the site freezes its view and proposes nothing.
 COPY_AGE_MARGIN_S = 1.0
 READ_SAMPLE_COUNT = 4
+MAX_RECENT_READS = 64
 MAX_READ_S = 4.0  # A read takes two round trips between sites.
 COPY_TIMEOUT_S = 2.0
 PROPOSAL_TIMEOUT_S = 15.0
@@ -30,6 +32,7 @@ class LedgerLink:
         self._client = LeaderClient(context.network, nodes, fallback=context.node)
         self._confirmed_at = float("-inf")
         self._read_durations_s: deque[float] = deque([0.0], maxlen=READ_SAMPLE_COUNT)
+        self._recent_reads: deque[tuple[int, float]] = deque(maxlen=MAX_RECENT_READS)  # Sequence and start.
         self._copied = asyncio.Event()
         self.changed: EventSource[()] = EventSource()  # The site's copy has changed, or has become fresh.
 
@@ -80,11 +83,14 @@ class LedgerLink:
         timeout_s = self._max_age_s if self.is_fresh else MAX_READ_S
         sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=timeout_s)
         duration_s = get_time() - started_at
+        self._recent_reads.append((sequence, started_at))
         is_confirmed = await self._wait_for_copy(sequence)
         was_fresh = self.is_fresh
         self._read_durations_s.append(duration_s)
-        if is_confirmed:
-            self._confirmed_at = max(self._confirmed_at, started_at)
+        # An earlier read counts too, or a site with slow disks would seem to have no quorum, and be fenced.
+        copied_sequence = self._context.machine.ledger.sequence
+        times = (time_s for read_sequence, time_s in self._recent_reads if read_sequence <= copied_sequence)
+        self._confirmed_at = max(self._confirmed_at, started_at if is_confirmed else -math.inf, *times)
         if self.is_fresh and not was_fresh:
             self.changed.emit()
         return is_confirmed
