@@ -1,7 +1,9 @@
 """R19: an attempt has its own directory and processes, unchanged code, and no storage credential."""
 
 import asyncio
+import contextlib
 import os
+import select
 import signal
 import tempfile
 from pathlib import Path
@@ -205,7 +207,7 @@ def test_full_disk_uses_no_attempt(install_function, caplog, body, keys):
 
 def test_job_that_ignores_a_failed_copy_does_not_count(install_function, caplog):
     body = """
-        skyledger.pipeline.inputs.InputCopies.parent_directory = "absent"
+        job.inputs[0]._copies._directory = "absent/inputs"
         try: job.inputs[0].get_path("image")
         except OSError: pass"""
     run_jobs(site := install_function(body, stage="patch"), 1, PATCH_BLOCK)
@@ -309,3 +311,11 @@ def test_value_is_read_before_a_later_library_replaces_it(install_function, tmp_
     (library_directory / "lens_plugin.py").write_text("import lens\nlens.GAIN = 2")
     monkeypatch.syspath_prepend(library_directory)
     assert_jobs_succeed(install_function("assert GAIN == 1", imports=f"{statement}\nimport lens_plugin"), 1)
+
+
+def test_process_group_of_a_job_is_killed_with_its_supervisor(install_function, tmp_path):
+    script = f"sleep 60 & echo $! >> {tmp_path}/pids; sleep 0.2; kill -9 $PPID; wait"
+    run_jobs(install_function("pass", **build_command_keys(script)), 1)
+    for pid in map(int, (tmp_path / "pids").read_text().split()):
+        with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid)) as process:
+            assert select.select([process], [], [], 10)[0], f"process {pid} still runs"

@@ -1,7 +1,8 @@
 #!/usr/bin/env python
 """PI18 (known bug H14): all descendants of a job are killed when its worker is killed.
 
-The image command is a shell script that waits for a program. Lyra's worker gets SIGKILL together with its own
+The image command is a shell script that waits for a program, which `timeout` puts in another process group.
+Lyra's worker gets SIGKILL together with its own
 Python processes, as when an operator kills everything of skyledger. The control kills only the worker's
 process.
 """
@@ -15,7 +16,7 @@ from support import IS_CONTROL, Cluster, require_condition, run_check
 def check_descendants():
     with Cluster(allowed_pipelines=["stacking", ["./calibrate.sh"]]) as cluster:
         cluster.write_file(
-            "pipeline/calibrate.sh", "#!/bin/sh\nsleep 100\necho 1 > image\n", is_executable=True
+            "pipeline/calibrate.sh", "#!/bin/sh\ntimeout 200 sleep 100\necho 1 > image\n", is_executable=True
         )
         cluster.start_cluster()
         cluster.submit_campaign("dr1", image='command = ["./calibrate.sh"]')

@@ -11,6 +11,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import json
 import mmap
 import os
@@ -139,6 +140,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
                 return
         launch = Launch(*json.loads(line))
         pid = fork_process(partial(run_program, launch))
+        _kill_group_on_exit(pid)
         for descriptor in descriptors[4:]:  # The worker then sees them close when the program exits.
             os.close(descriptor)
         try:
@@ -149,6 +151,17 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
             _kill_descendants()
         send_message(outcome and outcome._replace(was_signalled=SignalFlag.is_set()))
         connection.recv(1)
+
+
+def _kill_group_on_exit(group: int) -> None:
+    """Have the kernel kill the process `group` when this process ends, even by SIGKILL.
+
+    The end of the pipe that closes first makes the other end send its I/O signal.
+    """
+    for descriptor in os.pipe():
+        fcntl.fcntl(descriptor, fcntl.F_SETOWN, -group)
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def _prepare_process(launch: Launch) -> None:
