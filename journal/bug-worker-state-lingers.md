@@ -14,4 +14,6 @@ Found by independent testers (models) of workers and of the fleet.
 **Open: a killed worker keeps its jobs** (`tests/known_bugs/fleet/killed_worker_keeps_jobs.py`). A front end sees a closed connection only through a cancelled call,
 and a worker has none open just after a lease. The transport would have to report the close itself. No attempt was made, because worse bugs came first.
 
-**Open: a killed supervisor leaves programs running** (`tests/known_bugs/known/h14_killed_supervisor_leaves_processes.py`). No process remains to kill them. No attempt was made.
+**Partly fixed: a killed supervisor leaves programs running** (`tests/known_bugs/known/h14_killed_supervisor_leaves_processes.py`). No process remains to kill them, so the supervisor now holds a pipe
+whose closing makes the kernel send SIGKILL to the job's process group (`tests/worker/test_isolation.py`). It costs two descriptors.
+A program in another group still survives; reaching it needs a cgroup or a PID namespace, which a worker may lack the rights to create.
