@@ -26,6 +26,7 @@ from skyledger.registry.leader.services import LeaderServices
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.spool import RowSpool
 from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import StoreTaskGroup
 from skyledger.system.concurrency import preserve_cancellation
 
 logger = logging.getLogger(__name__)
@@ -100,7 +101,7 @@ class RegistryServer:
 
     async def _run_services(self, term: int) -> None:
         cluster, network, machine = self._cluster, self._network, self._machine
-        async with asyncio.TaskGroup() as tasks:
+        async with StoreTaskGroup(ErrorCode.NOT_LEADER, f"term {term} has ended") as tasks:
             stores = StoreClient(network, cluster)
             context = LeaderContext(
                 self._node, machine.site, term, cluster, network, self._group, machine, stores, tasks

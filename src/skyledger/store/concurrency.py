@@ -41,14 +41,20 @@ async def _resolve_future(future: asyncio.Future[ResultT], compute: Callable[[],
 
 
 class StoreTaskGroup(asyncio.TaskGroup):
-    """Handlers run in the network's tasks, so they may still ask for a task while the store stops."""
+    """Handlers run in the network's tasks, so they may still ask for a task while their service stops."""
+
+    def __init__(
+        self, code: ErrorCode = ErrorCode.UNREACHABLE, message: str = "the store is stopping"
+    ) -> None:
+        super().__init__()
+        self._refusal = code, message
 
     def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
         try:
             return super().create_task(coro, **options)
         except RuntimeError as error:
             coro.close()
-            raise RpcError(ErrorCode.UNREACHABLE, "the store is stopping") from error
+            raise RpcError(*self._refusal) from error
 
 
 class Batcher(Generic[ItemT, ResultT]):
