@@ -83,6 +83,7 @@ def test_a_full_disk_is_reported_without_a_traceback(tmp_path):
     assert result.returncode == 1 and "No space left" in result.stderr and "Traceback" not in result.stderr
 
 
+@pytest.mark.slow
 def test_parameters_have_the_types_that_a_worker_passes(tmp_path):
     stage = 'function = "survey:describe"\nparameters.cutoff = 2024-01-31'
     assert run_job(tmp_path, stage, 1, "--output", "outputs").returncode == 0

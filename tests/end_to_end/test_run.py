@@ -59,6 +59,7 @@ def write_inputs(directory: Path, statement: str, scenario: str = SCENARIO) -> l
     return ["run", write_scenario(directory, scenario), "--output", directory / "output"]
 
 
+@pytest.mark.slow
 def test_function_pipeline_beside_the_scenario_is_published(tmp_path):
     arguments = write_inputs(tmp_path, "if job.detector == 7: raise skyledger.ExcludeJob('dead amplifier')")
     report = json.loads(run_command(*arguments, "--json").stdout)
@@ -87,6 +88,7 @@ def test_failing_jobs_refuse_the_release_with_every_reason(tmp_path):
     assert not (tmp_path / "output/release").exists()
 
 
+@pytest.mark.slow
 def test_pipeline_that_cannot_be_loaded_is_bad_input(tmp_path):
     arguments = write_inputs(tmp_path, "pass", SCENARIO.replace(":calibrate", ":missing_function"))
     assert "missing_function" in run_command(*arguments, expected_exit_code=2).stderr

@@ -131,6 +131,7 @@ def test_module_beside_the_campaign_must_equal_an_installed_one(tmp_path):
         pin_pipeline(spec, directory)
 
 
+@pytest.mark.slow
 def test_main_module_does_not_import_from_the_working_directory(tmp_path):
     (tmp_path / "campaign").mkdir()
     (tmp_path / "campaign/campaign.toml").write_text("""

@@ -46,6 +46,7 @@ def test_collection_passes_strict_validation_and_verification(table_campaign, ta
     assert metadata.num_rows == 2 * report.summary.catalog_row_count
 
 
+@pytest.mark.slow
 def test_crossmatch_in_either_direction_equals_brute_force(lsdb, location, objects):
     # Some of these positions are in patches that have no leaf.
     others = objects[objects["dec"].abs() < 10].assign(ra=lambda rows: (rows["ra"] + 0.2) % 360)
@@ -93,6 +94,7 @@ def test_tables_and_outputs_are_served_as_exported(table_url, table_release):
         assert (response.status_code, response.content) == (200, path.read_bytes())
 
 
+@pytest.mark.slow
 def test_every_column_type_survives_merging(lsdb, plan, tmp_path):
     columns = {
         "nan": pa.array([np.nan, None]),

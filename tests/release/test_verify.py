@@ -143,6 +143,7 @@ def test_symbolic_link_fails(release_copy):
     assert verify_release(release_copy).problems == ["link is not a regular file"]
 
 
+@pytest.mark.slow
 def test_every_summary_field_is_checked(release_copy):
     path = release_copy / "release.json"
     summary = json.loads(path.read_text())
@@ -159,6 +160,7 @@ def test_stores_verify_an_intact_release_with_a_dead_site(campaign, intact_relea
     assert "root_digest" in asyncio.run(verify_stored_release(campaign, root_digest="0" * 64))[0].problems[0]
 
 
+@pytest.mark.slow
 def test_stores_detect_a_changed_pack_and_a_lost_manifest(campaign):
     asyncio.run(publish_release(campaign))
     files = campaign.stores.files

@@ -71,6 +71,7 @@ async def test_done_job_is_neither_excluded_nor_logged(cluster: SimulatedCluster
     assert len(await list_exclusions(cluster)) == 1
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 1.0})
 async def test_exclusion_that_loses_to_a_completion_is_reported(cluster: SimulatedCluster) -> None:
     async def commit_late(*arguments):

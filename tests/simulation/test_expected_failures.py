@@ -49,6 +49,7 @@ async def check_suspension_and_recover(cluster: SimulatedCluster, expected_probl
     assert list_exclusion_reasons(cluster) == []
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=create_policy(), pipeline={"job_seconds": 0.1})
 async def test_exhausted_jobs_are_excluded_without_an_operator(cluster: SimulatedCluster) -> None:
     image, patch = (int(cluster.plan.exposures.ids[0]), 1), (int(cluster.plan.patches[0]),)

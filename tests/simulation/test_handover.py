@@ -89,6 +89,7 @@ SELECTORS = (
 CUTS = [(Cut.BOTH_DIRECTIONS, False), (Cut.ONE_DIRECTION, True), (Cut.DIALS, False), (Cut.DIALS, True)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("select_links", "cut", "is_inbound", "has_finite_capacity"),
     [
@@ -127,6 +128,7 @@ def list_local_stores(cluster):
     return cluster.list_hosts(LYRA, Role.STORE)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_finite_capacity", [False, pytest.param(True, marks=SLOW)])
 @pytest.mark.parametrize("delay_s", [1.0, pytest.param(1.5, marks=SLOW), pytest.param(4.0, marks=SLOW)])
 @pytest.mark.parametrize("list_targets", [list_remote_hosts, pytest.param(list_local_stores, marks=SLOW)])
@@ -262,6 +264,7 @@ def overload_probes_of_leader(cluster):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_finite_capacity", [False, pytest.param(True, marks=SLOW)])
 @pytest.mark.parametrize(
     "inject_fault",
@@ -340,6 +343,7 @@ def test_idle_leader_with_a_full_disk_hands_over_and_is_named():
     run_script(script)
 
 
+@pytest.mark.slow
 def test_status_names_full_disks_of_all_registry_nodes():
     async def script(cluster):
         await start_campaign(cluster)

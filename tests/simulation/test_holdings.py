@@ -131,6 +131,7 @@ def test_drain_and_status_wait_for_a_repair_that_starts_with_a_new_leader(lost_k
     run_test()
 
 
+@pytest.mark.slow
 @simulate_cluster(**SMALL_CLUSTER)
 async def test_holder_without_receipts_fetches_its_replicas(cluster):
     await publish_campaign(cluster)
@@ -142,6 +143,7 @@ async def test_holder_without_receipts_fetches_its_replicas(cluster):
     await cluster.wait_for_repairs()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", [FileKind.DOCUMENT, FileKind.PUBLISHED])
 def test_file_deleted_from_site_storage_just_after_publication_is_restored(kind):
     @simulate_cluster(storage_sites=(LYRA,), shares=ONLY_LYRA, **SMALL_CLUSTER)
@@ -211,6 +213,7 @@ def test_added_stores_revoke_no_done_job_while_nodes_have_the_old_list(old_roles
         run_test()
 
 
+@pytest.mark.slow
 @simulate_cluster(shares=ONLY_LYRA, **SMALL_CLUSTER)
 async def test_copies_on_a_store_that_the_leader_no_longer_hears_are_replaced(cluster):
     await publish_campaign(cluster)

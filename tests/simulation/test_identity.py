@@ -22,6 +22,7 @@ def read_files(host):
     return {path: host.disk.read_file(path) for path in host.disk.list_files()}
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_foreign_nodes_exit_without_a_write(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster)
@@ -52,6 +53,7 @@ def test_foreign_node_that_starts_in_isolation_raises_no_term(node_count):
     run_cluster(run_script, Settings())
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_site_that_is_restored_to_a_lower_term_is_heard(cluster: SimulatedCluster) -> None:
     await asyncio.sleep(8)

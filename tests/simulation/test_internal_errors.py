@@ -10,6 +10,7 @@ from tests.simulation.scripting import start_campaign
 from tests.simulation.settings import LYRA, Settings
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "target", ["scheduling.scheduler.Scheduler.observe_entry", "scheduling.scheduler.Scheduler.grant_leases"]
 )

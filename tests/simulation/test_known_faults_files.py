@@ -32,6 +32,7 @@ from tests.simulation.settings import LYRA, NORTHMOOR, SMALL_CONSTANTS, WESTHAVE
 from tests.simulation.test_outages import fence_northmoor
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(max_attempts=1), pipeline={"job_seconds": 0.1})
 async def test_refused_reads_leave_no_hole_in_a_stack_and_use_no_attempt(cluster: SimulatedCluster) -> None:
     def is_input_read(event: NetworkEvent) -> bool:
@@ -81,6 +82,7 @@ async def explain_missing_input(cluster: SimulatedCluster, reader: BlockRecord) 
     return missing_input
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_failing_transfer_is_shown_and_its_readers_start_when_it_ends(
     cluster: SimulatedCluster,
@@ -96,6 +98,7 @@ async def test_a_failing_transfer_is_shown_and_its_readers_start_when_it_ends(
     assert not (await cluster.operators[LYRA].get_status()).sites[reader.owner].slow_transfers
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_an_input_that_is_corrupt_at_every_source_is_reported(cluster: SimulatedCluster) -> None:
     source, reader = await accept_input_without_its_reader(cluster)
@@ -110,6 +113,7 @@ async def test_an_input_that_is_corrupt_at_every_source_is_reported(cluster: Sim
     assert "its files are lost" in (await explain_missing_input(cluster, reader)).detail
 
 
+@pytest.mark.slow
 @mock.patch.dict(SMALL_CONSTANTS, {"skyledger.registry.leader.stores.REPLACE_COPIES_AFTER_S": 60.0})
 @simulate_cluster()
 async def test_stores_that_missed_a_fence_or_lost_their_disks_enforce_it(cluster: SimulatedCluster) -> None:
@@ -135,6 +139,7 @@ async def test_stores_that_missed_a_fence_or_lost_their_disks_enforce_it(cluster
     assert LYRA not in files.count_intact_copies(pack)
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(keep_intermediates=False), pipeline={"job_seconds": 0.1})
 async def test_power_losses_during_deletion_leave_no_garbage_and_lose_no_file(
     cluster: SimulatedCluster,
@@ -156,6 +161,7 @@ async def test_power_losses_during_deletion_leave_no_garbage_and_lose_no_file(
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_publication_whose_reply_is_lost_keeps_its_files(cluster: SimulatedCluster) -> None:
     def kill_leader(event: NetworkEvent) -> None:
@@ -174,6 +180,7 @@ async def test_a_publication_whose_reply_is_lost_keeps_its_files(cluster: Simula
     assert await cluster.finish_campaign() == release
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_repeated_submission_runs_no_job_twice(cluster: SimulatedCluster) -> None:
     await asyncio.gather(*(cluster.submit_campaign(site=site) for site in cluster.operators))

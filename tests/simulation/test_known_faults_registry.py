@@ -55,6 +55,7 @@ async def test_a_block_that_is_never_accepted_does_not_prevent_compaction(cluste
     )
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(max_unaccepted_jobs=1), shares=ONLY_LYRA, worker_count=1)
 async def test_the_lowest_unaccepted_limit_causes_no_deadlock(cluster: SimulatedCluster) -> None:
     throttled_sites, update_throttle = set(), RunQueue.update_throttle

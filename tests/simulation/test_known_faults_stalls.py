@@ -34,6 +34,7 @@ async def wait_for_worker_problem(cluster: SimulatedCluster, expected: str) -> N
     assert expected in refused[0].problem and refused[0].workers[0].startswith(FAULTY_WORKER)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("method", "code"),
     [
@@ -57,6 +58,7 @@ def test_a_worker_whose_calls_always_fail_strands_no_job(method: Method, code: E
     run_script()
 
 
+@pytest.mark.slow
 def test_a_worker_with_a_full_temporary_directory_strands_no_job(monkeypatch: pytest.MonkeyPatch) -> None:
     async def prepare_or_fail(preparer, lease):
         if get_current_process().name == FAULTY_WORKER:
@@ -77,6 +79,7 @@ def test_a_worker_with_a_full_temporary_directory_strands_no_job(monkeypatch: py
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.1})
 async def test_a_stalled_worker_keeps_its_results_and_recovers(cluster: SimulatedCluster) -> None:
     refuse_calls(cluster, PUT_PIECES)
@@ -97,6 +100,7 @@ async def test_a_site_whose_workers_cannot_read_the_plan_says_so(cluster: Simula
     )
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.1})
 async def test_the_last_job_is_copied_if_it_hangs_across_a_failover(cluster: SimulatedCluster) -> None:
     cluster.add_worker(LYRA, 1)

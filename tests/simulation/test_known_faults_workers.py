@@ -60,6 +60,7 @@ async def test_a_result_that_arrives_after_its_replacement_is_discarded(cluster:
     assert (await cluster.operators[LYRA].get_status()).catalog_row_count == len(cluster.plan.patches)
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.1})
 async def test_a_worker_that_restarts_under_its_name_strands_no_job(cluster: SimulatedCluster) -> None:
     worker = cluster.add_worker(LYRA, 4)
@@ -79,6 +80,7 @@ async def test_a_worker_that_restarts_under_its_name_strands_no_job(cluster: Sim
     assert (site.worker_count, site.slot_count) == (1, 4)
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA)
 async def test_simultaneous_reports_of_every_worker_need_no_retry(cluster: SimulatedCluster) -> None:
     image_count = sum(cluster.plan.graph.job_counts) - len(cluster.plan.patches)
@@ -99,6 +101,7 @@ async def test_simultaneous_reports_of_every_worker_need_no_retry(cluster: Simul
     assert sum(event.method is REPORT_WORK and event.kind == "request" for event in events) == image_count
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.1})
 async def test_no_leader_reuses_a_lease_id_that_a_cancellation_could_name(cluster: SimulatedCluster) -> None:
     events = []

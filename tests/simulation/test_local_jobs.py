@@ -13,6 +13,7 @@ from tests.simulation.scripting import simulate_cluster, wait_until_blocked
 from tests.simulation.settings import NORTHMOOR, build_shared_expander
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1, "is_deterministic": True})
 async def test_inputs_come_from_any_site_and_from_unsealed_blocks(cluster: SimulatedCluster) -> None:
     def read_inputs(job):

@@ -1,8 +1,11 @@
+import pytest
+
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, ONLY_LYRA
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 0.06})
 async def test_jobs_queued_behind_a_straggler_move_without_a_second_attempt(
     cluster: SimulatedCluster,

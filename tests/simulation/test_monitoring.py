@@ -47,6 +47,7 @@ async def test_a_link_is_direct_relayed_or_down(cluster: SimulatedCluster) -> No
     assert status.get_route(LYRA, WESTHAVEN) == "direct"
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_follower_lag_and_repairs_rise_and_return_to_zero(cluster: SimulatedCluster) -> None:
     def get_lag(status):

@@ -150,6 +150,7 @@ async def test_the_publishing_site_is_destroyed_during_publication(cluster: Simu
     assert await publication == await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_a_site_that_missed_the_publication_fetches_its_documents(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

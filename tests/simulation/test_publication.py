@@ -40,6 +40,7 @@ async def test_jobs_that_always_fail_refuse_the_release(cluster: SimulatedCluste
     assert (await cluster.operators[LYRA].get_status()).state == "blocked"
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_published_files_gone_from_every_site_refuse_the_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -75,6 +76,7 @@ async def test_a_published_file_corrupt_at_every_site_refuses_the_release(cluste
     assert refusal.value.is_permanent and cluster.campaign.release is None
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_file_at_only_one_site_delays_the_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -106,6 +108,7 @@ async def test_losing_the_documents_of_an_attempt_is_not_permanent(cluster: Simu
     assert await publication == event.reply.release
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_refusal_names_every_lost_manifest(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -152,6 +155,7 @@ async def test_a_second_campaign_leaves_the_first_release_intact(cluster: Simula
     check_accepted_manifests(cluster.monitor.files, cluster.monitor.ledger.facts[CAMPAIGN], cluster.plan)
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_connection_reset_during_publication_copies_no_block(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -168,6 +172,7 @@ async def test_a_connection_reset_during_publication_copies_no_block(cluster: Si
             assert event.target.partition("-")[0] in cluster.campaign.records[seal.manifest.block].holders
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.01})
 async def test_an_expired_confirmation_does_not_refuse_the_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -178,6 +183,7 @@ async def test_an_expired_confirmation_does_not_refuse_the_release(cluster: Simu
     assert await publish_release(cluster.operators[LYRA]) == cluster.campaign.release
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.01})
 async def test_refused_transfers_restart_no_build_or_audit(cluster: SimulatedCluster) -> None:
     def is_refused(event) -> bool:

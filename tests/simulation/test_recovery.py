@@ -22,6 +22,7 @@ from tests.simulation.settings import LYRA, SITES, WESTHAVEN
 NO_FENCING = Policy(fence_after_s=3600)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_a_reboot_with_f_nodes_down_waits_for_the_missing_node(is_replaced: bool) -> None:
     @simulate_cluster(policy=NO_FENCING)
@@ -160,6 +161,7 @@ async def test_a_cut_off_site_that_loses_all_stores_recomputes(cluster: Simulate
     assert MoveReason.LOSS in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=NO_FENCING)
 async def test_a_plan_lost_during_a_partition_is_fetched_again(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

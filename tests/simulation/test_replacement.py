@@ -49,6 +49,7 @@ async def test_a_replaced_store_exits(cluster: SimulatedCluster) -> None:
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_the_audit_is_repeated_after_a_replaced_store_stops_serving(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster)

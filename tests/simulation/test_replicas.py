@@ -41,6 +41,7 @@ def assert_two_sites_hold_every_file(cluster):
             assert sum(count >= 2 for count in cluster.monitor.files.count_intact_copies(file).values()) >= 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("method", [ENSURE_REPLICAS, SEAL_BLOCK], ids=lambda method: method.name)
 def test_store_whose_disk_hangs_during_a_call_is_bypassed_named_and_readmitted(method):
     @simulate_cluster()

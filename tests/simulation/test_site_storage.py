@@ -83,6 +83,7 @@ def test_outage_is_a_problem_and_voids_no_job(fault: str, expected_problem: str)
     run_cluster(run_script, Settings(storage_sites=(LYRA,), policy=policy, liveness_timeout_s=60.0))
 
 
+@pytest.mark.slow
 @simulate_cluster(storage_sites=SITES, pipeline=SHORT_JOBS)
 async def test_workers_bypass_the_stores_and_one_store_serves_a_site(cluster: SimulatedCluster) -> None:
     files = []
@@ -191,6 +192,7 @@ async def test_storage_of_a_site_with_files_cannot_change(cluster: SimulatedClus
             )
 
 
+@pytest.mark.slow
 @simulate_cluster(**AT_LYRA)
 async def test_storage_can_change_before_the_first_campaign(cluster: SimulatedCluster) -> None:
     await asyncio.sleep(4)

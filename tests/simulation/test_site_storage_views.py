@@ -189,6 +189,7 @@ async def test_rejected_stores_stay_out_of_service_while_the_winner_is_down(
             await network.call(host.name, LOCATE_STORAGE, None, timeout_s=5)
 
 
+@pytest.mark.slow
 @simulate_cluster(**AT_LYRA, pipeline=SHORT_JOBS)
 async def test_storage_that_is_restored_from_a_backup_is_used_and_repaired(cluster: SimulatedCluster) -> None:
     disk = cluster.filesystems[LYRA].disk

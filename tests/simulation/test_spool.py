@@ -133,6 +133,7 @@ async def test_running_node_repairs_corrupt_and_deleted_files(cluster):
     await finish_without_loss(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(**OPTIONS)
 async def test_leader_stands_in_for_a_follower_with_a_hung_disk(cluster):
     await start_campaign(cluster, 2)
@@ -141,6 +142,7 @@ async def test_leader_stands_in_for_a_follower_with_a_hung_disk(cluster):
     await finish_without_loss(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(**OPTIONS)
 async def test_block_is_redone_if_every_copy_of_its_rows_is_corrupt(cluster):
     await spool_without_sealing(cluster)

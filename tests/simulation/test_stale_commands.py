@@ -37,6 +37,7 @@ def delay_ledger_copy(site: str, delay_s: float) -> AbstractContextManager[objec
     return mock.patch.object(LeaderContext, "commit_entry", commit_delayed_entry)
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.01})
 async def test_an_operator_reads_each_acknowledged_command(cluster: SimulatedCluster) -> None:
     operator = cluster.operators[LYRA]
@@ -86,6 +87,7 @@ async def test_a_cut_off_site_cannot_confirm_a_pipeline_version(cluster: Simulat
         await cluster.operators[NORTHMOOR].update_pipeline(CAMPAIGN, pipeline)
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_a_stale_status_reflects_a_command_that_spans_an_outage(cluster: SimulatedCluster) -> None:
     """The site admits the command, freezes its view, and gets the decision before the next confirmation."""
@@ -101,6 +103,7 @@ async def test_a_stale_status_reflects_a_command_that_spans_an_outage(cluster: S
     assert (status.stale, status.state) == (True, "cancelled")
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.01})
 async def test_a_stale_status_reflects_a_repeated_publication(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -127,6 +127,7 @@ async def test_supersession_saves_finished_blocks_and_counts_the_other_done_jobs
     assert bound.job_count == lost_job_count == sum(len(key) == 2 for key in jobs - images)
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_rejection_during_a_submission_refuses_it(cluster):
     plan, client = await start_first_campaign(cluster), cluster.operators[LYRA]

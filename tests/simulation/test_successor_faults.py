@@ -76,6 +76,7 @@ async def test_reused_images_stay_at_their_site_above_max_unaccepted_jobs(cluste
     assert count_input_copies() == copy_count
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST | {"slot_count": 1, "shares": (1, 0, 0), "pipeline": {"job_seconds": 0.2}})
 async def test_jobs_that_are_not_reused_stop_at_max_unaccepted_jobs(cluster: SimulatedCluster) -> None:
     plan = build_variant_plan(cluster)

@@ -58,6 +58,7 @@ async def test_rerun_of_every_leaf_can_change_the_schema(cluster: SimulatedClust
     assert jobs == list_patch_inputs(plan).keys()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_new_environment_can_change_the_schema(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)
@@ -79,6 +80,7 @@ async def test_reused_leaf_fixes_the_schema_without_a_sealed_block(cluster: Simu
         assert await run_campaign(cluster, "b", plan, reuse_from="a") == set()
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_shard_of_new_leaves_does_not_displace_the_inherited_schema(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)

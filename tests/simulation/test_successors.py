@@ -186,6 +186,7 @@ async def resume_sites_after_creation(cluster: SimulatedCluster, name: str) -> N
     await set_site_pauses(cluster, is_paused=False)
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_pipeline_update_stops_the_reuse_of_the_replaced_code(cluster: SimulatedCluster) -> None:
     plan = await start_first_campaign(cluster)

@@ -3,6 +3,7 @@
 import asyncio
 import re
 
+import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -22,6 +23,7 @@ from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_
 from tests.simulation.settings import LYRA, NORTHMOOR, build_shared_expander
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: SimulatedCluster) -> None:
     exposure_id = int(cluster.plan.exposures.ids[0])
@@ -91,6 +93,7 @@ async def test_isolated_site_pauses_itself_across_a_failover(cluster: SimulatedC
     ]
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_paused_site_without_workers_keeps_its_done_jobs(cluster: SimulatedCluster) -> None:
     cluster.monitor.allowed_moves = {MoveReason.REBALANCE}

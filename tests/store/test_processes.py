@@ -48,6 +48,7 @@ async def run_disk_faults() -> None:
             )
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="needs prlimit(2)")
 def test_stores_recover_from_full_disks_restarts_and_truncated_files():
     asyncio.run(run_disk_faults())

@@ -61,6 +61,7 @@ def read_calls():
     return [tuple(map(int, line.split())) for line in Path("calls").read_text().splitlines()]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("key", "name"),
     [
@@ -87,6 +88,7 @@ def test_crash_fails_only_its_own_job(install_pipeline, monkeypatch, key, name):
     assert sorted(detectors[job] for job in site.list_done_jobs()) == [0, *range(2, 40)]
 
 
+@pytest.mark.slow
 def test_slots_share_one_process_that_streams_results_and_exits_when_idle(recording_site, monkeypatch):
     async def run_lease():
         async with recording_site.start_worker(40):
@@ -102,6 +104,7 @@ def test_slots_share_one_process_that_streams_results_and_exits_when_idle(record
     assert (len(recording_site.list_done_jobs()), len(set(pids)), max(running_counts)) == (99, 1, 40)
 
 
+@pytest.mark.slow
 def test_workers_of_one_process_share_a_child(recording_site):
     async def run_lease(site, shared_runner):
         async with site.start_worker(1, loader=loader, shared_runner=shared_runner):
@@ -121,6 +124,7 @@ def test_workers_of_one_process_share_a_child(recording_site):
     assert not Path(f"/proc/{pid}").exists()
 
 
+@pytest.mark.slow
 def test_shared_child_returns_outputs_larger_than_its_socket_buffer(install_pipeline):
     async def run_block():
         async with site.start_worker(100):
@@ -136,6 +140,7 @@ async def image(job):
     assert not site.failures and site.read_outputs(IMAGE_BLOCK, "image") == [b"x" * 100_000] * 189
 
 
+@pytest.mark.slow
 def test_inputs_are_not_copied_into_calls(install_pipeline, monkeypatch):
     async def run_leases():
         async with site.start_worker(1):
@@ -159,6 +164,7 @@ def test_inputs_are_not_copied_into_calls(install_pipeline, monkeypatch):
     assert not any(expected[1][0]["image"] in message for message in messages)
 
 
+@pytest.mark.slow
 def test_import_that_hangs_in_the_child_fails_the_attempt(install_pipeline, monkeypatch):
     async def run_lease():
         async with site.start_worker(1):

@@ -50,6 +50,7 @@ def run_around_change(site, apply_change):
     uvloop.run(run_jobs())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("in_worker", [False, True])
 def test_import_changes_neither_the_worker_nor_the_next_version(install_pipeline, in_worker):
     def install_version(gain):
@@ -69,6 +70,7 @@ def test_import_changes_neither_the_worker_nor_the_next_version(install_pipeline
     run_around_change(site := install_version(1), update_pipeline)
 
 
+@pytest.mark.slow
 def test_next_campaign_inherits_no_state_from_jobs_in_the_worker(install_pipeline):
     # A failure would move the job to a child, so the output reports the state.
     body = """if hasattr(socket, "flat_cache") or "/flats" in sys.path:

@@ -53,11 +53,13 @@ def test_job_that_computes_in_an_executor_stays_in_the_worker(install_statement)
     assert_jobs_succeed(install_statement(statement, is_in_worker=True, header=header), 2)
 
 
+@pytest.mark.slow
 def test_stage_whose_import_starts_a_thread_uses_a_child(install_statement):
     header = "threading.Thread(target=threading.Event().wait, daemon=True).start()"
     assert_jobs_succeed(install_statement("pass", is_in_worker=False, header=header), 1)
 
 
+@pytest.mark.slow
 def test_error_that_a_batch_function_returns_uses_no_attempt(install_statement):
     header = """
 async def run_batch(batch):
@@ -75,6 +77,7 @@ def test_job_that_only_reads_files_runs_in_the_worker(install_statement):
     assert os.getcwd() == directory
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "statement",
     [
@@ -91,10 +94,12 @@ def test_job_that_writes_a_file_or_starts_a_process_moves_to_a_child(install_sta
     assert_jobs_succeed(install_statement(statement, is_in_worker=False), 2)
 
 
+@pytest.mark.slow
 def test_stage_with_a_memory_limit_uses_a_child(install_statement):
     assert_jobs_succeed(install_statement("pass", is_in_worker=False, memory_gb=0.5), 1)
 
 
+@pytest.mark.slow
 def test_worker_with_credentials_uses_a_child(install_statement, monkeypatch):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
     assert_jobs_succeed(install_statement("pass", is_in_worker=False), 1)
@@ -106,6 +111,7 @@ def test_result_is_discarded_if_the_code_changed_during_the_job(install_statemen
     assert not site.list_done_jobs() and not site.failures
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_lazy", [False, True])
 def test_worker_with_an_outdated_library_uses_a_child(
     install_statement, tmp_path_factory, monkeypatch, is_lazy
@@ -133,6 +139,7 @@ def test_worker_with_an_outdated_library_uses_a_child(
     assert group.stage.function and not LoopGuard(is_enabled=True).allows_stage(group)
 
 
+@pytest.mark.slow
 def test_campaign_with_an_equal_plan_loads_the_pipeline_again(install_statement):
     site = install_statement("pass", is_in_worker=True)
     loader, spec = CampaignLoader(), site.plan.pipeline

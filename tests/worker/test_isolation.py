@@ -50,6 +50,7 @@ def test_shared_child_has_its_own_process_group_in_the_session_of_its_worker(ins
     )
 
 
+@pytest.mark.slow
 @parametrize_definitions
 def test_each_job_has_its_own_directory_and_parameters(install_function, definition):
     body = f"""
@@ -62,18 +63,21 @@ def test_each_job_has_its_own_directory_and_parameters(install_function, definit
     assert_jobs_succeed(install_function(body, definition), 100)
 
 
+@pytest.mark.slow
 @parametrize_definitions
 def test_directory_is_emptied_although_a_job_restores_its_modification_time(install_function, definition):
     body = "assert not os.listdir(); pathlib.Path('image.dat').touch(); os.utime('.', (0, 0))"
     assert_jobs_succeed(install_function(body, definition), 6)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("statement", ["os.umask(0o777)", "os.chmod('.', 0o500)"])
 def test_job_inherits_no_permissions_from_the_previous_job(install_function, statement):
     body = f"assert os.umask(0) != 0o777 and os.stat('.').st_mode & 0o200; {statement}"
     assert_jobs_succeed(install_function(body), 4)
 
 
+@pytest.mark.slow
 def test_memory_limits_the_children_of_a_function_that_cannot_share_one(
     install_function, tmp_path, monkeypatch
 ):
@@ -83,6 +87,7 @@ def test_memory_limits_the_children_of_a_function_that_cannot_share_one(
     assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == 1 + 2
 
 
+@pytest.mark.slow
 @parametrize_definitions
 def test_job_leaves_no_process(install_function, tmp_path, definition):
     async def run_lease():
@@ -121,6 +126,7 @@ def test_child_of_an_async_patch_function_is_reused(install_function, tmp_path):
     assert len(list(tmp_path.glob("*.pid"))) == 1
 
 
+@pytest.mark.slow
 @parametrize_definitions
 def test_files_beside_an_input_belong_to_one_job(install_function, tmp_path, definition):
     body = f"""
@@ -133,6 +139,7 @@ def test_files_beside_an_input_belong_to_one_job(install_function, tmp_path, def
     assert len(site.list_done_jobs(PATCH_BLOCK)) == 6
 
 
+@pytest.mark.slow
 @parametrize_definitions
 def test_table_keeps_its_values_when_the_next_job_reuses_its_array(install_function, definition):
     body = """
@@ -146,6 +153,7 @@ def test_table_keeps_its_values_when_the_next_job_reuses_its_array(install_funct
     assert detectors == list(map(int, masks))
 
 
+@pytest.mark.slow
 def test_multiprocessing_works_in_every_job_under_a_long_tmpdir(install_function, tmp_path, monkeypatch):
     (directory := tmp_path / ("t" * 100)).mkdir()
     monkeypatch.setattr(tempfile, "tempdir", str(directory))
@@ -155,6 +163,7 @@ def test_multiprocessing_works_in_every_job_under_a_long_tmpdir(install_function
     assert_jobs_succeed(install_function(body), 6)
 
 
+@pytest.mark.slow
 def test_job_keeps_the_files_of_its_import(install_function):
     header = "FILE = tempfile.NamedTemporaryFile()"
     assert_jobs_succeed(install_function("assert os.path.exists(FILE.name)", header=header), 5)
@@ -171,6 +180,7 @@ def test_job_gets_only_its_own_credentials(install_function, monkeypatch, defini
     assert_jobs_succeed(install_function(body, definition), 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("definition", "script"),
     [
@@ -187,11 +197,13 @@ def test_attempt_is_discarded_if_a_declared_file_changes(install_function, tmp_p
     assert site.cancelled_slot_seconds and not site.completions and not site.failures
 
 
+@pytest.mark.slow
 def test_worker_reports_a_job_that_hard_links_its_code(install_function):
     run_jobs(site := install_function("os.link(__file__, DIRECTORY / 'link')"), 1)
     assert not site.completions and any("hard-linked" in (poll.problem or "") for poll in site.polls)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("body", "keys"),
     [
@@ -205,6 +217,7 @@ def test_full_disk_uses_no_attempt(install_function, caplog, body, keys):
     assert "TMPDIR" in caplog.text and not site.completions and not site.failures
 
 
+@pytest.mark.slow
 def test_job_that_ignores_a_failed_copy_does_not_count(install_function, caplog):
     body = """
         job.inputs[0]._copies._directory = "absent/inputs"
@@ -234,6 +247,7 @@ def test_sigterm_uses_an_attempt_unless_the_worker_gets_one_too(install_function
     assert not site.completions and bool(site.failures) != is_drained
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("body", "keys"),
     [
@@ -249,6 +263,7 @@ def test_wrapped_kill_and_shared_pages_get_more_memory(install_function, body, k
     assert not site.failures
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("state", "is_shared"),
     [
@@ -276,6 +291,7 @@ def test_children_share_a_library_unless_it_has_state(
     assert_jobs_succeed(install_function(body, imports="import optics"), 2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "statement",
     [

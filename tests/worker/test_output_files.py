@@ -64,6 +64,7 @@ def test_catalog_is_read_without_a_subprocess_beside_an_idle_thread(install_func
     assert site.list_done_jobs(PATCH_BLOCK) == [0], site.get_failure_messages()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_reader_bug", [False, True])
 def test_unreadable_catalog_of_a_command_fails_the_attempt(
     install_function, tmp_path, monkeypatch, has_reader_bug

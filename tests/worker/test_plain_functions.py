@@ -55,6 +55,7 @@ def run_jobs(site, job_count, slot_count):
     assert site.list_done_jobs() == list(range(job_count))
 
 
+@pytest.mark.slow
 def test_each_slot_reuses_one_process_with_its_own_random_state(install_statement, capsys):
     statement = (
         "record(random.random(), np.random.random(), generator.random()); wait_for_records(3); print('done')"

@@ -256,6 +256,7 @@ def image(job):  # The parent of a vfork sleeps uninterruptibly until the child 
 """
 
 
+@pytest.mark.slow
 def test_timeout_in_uninterruptible_sleep_is_a_fault_of_the_infrastructure(install_pipeline):
     site = install_pipeline(FUNCTIONS + UNINTERRUPTIBLE_FUNCTION, image={"timeout_s": 1})
     run_images(site, range(1), slot_count=1)

@@ -24,6 +24,7 @@ def assert_job_is_returned(site, caplog, problem):
     assert not site.completions and not site.failures and problem in caplog.text
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "statement", ["pass", "raise OSError('9 requested and 4 written')", "raise skyledger.ExcludeJob('empty')"]
 )
@@ -64,11 +65,13 @@ def test_tmpdir_without_free_inodes_is_full(tmp_path, monkeypatch):
         check_free_space(str(tmp_path))
 
 
+@pytest.mark.slow
 def test_space_that_numpy_cannot_reserve_uses_no_attempt(install_function, caplog):
     site = install_function("raise OSError('Not enough free space to write 16777216 bytes')")
     assert_job_is_returned(site, caplog, "TMPDIR")
 
 
+@pytest.mark.slow
 def test_output_that_max_file_bytes_truncated_fails_the_attempt(install_function):
     body = """
         os.system("head -c 9000 /dev/zero > psf")
@@ -111,6 +114,7 @@ def test_function_whose_script_signals_its_process_group_succeeds(
     assert site.list_done_jobs() == [0, 1, 2] and len(log_path.read_text().split()) == 4
 
 
+@pytest.mark.slow
 def test_signalled_function_without_subprocesses_finishes(install_function):
     assert_jobs_succeed(install_function("os.kill(os.getppid(), 15); os.kill(os.getpid(), 15)"), 1)
 

@@ -22,6 +22,7 @@ def write_module(tmp_path):
     (tmp_path / "band_r.py").write_text("GAIN = 2")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("statement", "in_worker"),
     [
@@ -49,6 +50,7 @@ def test_import_that_loads_uncovered_code_is_a_problem_of_the_worker(install_pip
     assert MESSAGE in site.polls[-1].problem
 
 
+@pytest.mark.slow
 def test_job_loads_declared_code_and_its_own_scripts(install_function, tmp_path, monkeypatch):
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     body = "__import__(NAME); pathlib.Path('own.sh').touch(); subprocess.run(['sh', 'own.sh'], check=True)"
