@@ -25,8 +25,7 @@ test-slow: .venv/installed-test
 # These scripts mostly wait for a timeout.
 test-known-bugs: MAX_TEST_PROCESSES = 14
 test-known-bugs: .venv/installed-test .venv/installed-earlier-builds
-	FIRST_RELEASE_PROGRAM=$(CURDIR)/.venv/a5ad806/bin/skyledger SKYLEDGER_8131C54=$(CURDIR)/.venv/8131c54/bin/skyledger \
-		$(PYTEST) -m known_bug -rsX tests/known_bugs
+	SKYLEDGER_8131C54=$(CURDIR)/.venv/8131c54/bin/skyledger $(PYTEST) -m known_bug -rsX tests/known_bugs
 
 test-examples: .venv/installed-test
 	$(BIN)/pytest examples
@@ -46,7 +45,7 @@ lint: .venv/installed-lint
 
 # A copy without the history lacks the earlier releases, and the scripts that need them then skip.
 .venv/installed-earlier-builds: | $(BIN)/pip
-	for commit in a5ad806 8131c54; do if git cat-file -e $$commit; then \
+	for commit in 8131c54; do if git cat-file -e $$commit; then \
 		$(PYTHON) -m venv --clear .venv/$$commit && git archive --output .venv/$$commit.tar $$commit && \
 		.venv/$$commit/bin/pip install --quiet .venv/$$commit.tar || exit; fi; done
 	touch $@

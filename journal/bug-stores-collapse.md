@@ -6,6 +6,6 @@ Listed as H1 and H15, from [fleet-overload.md](fleet-overload.md) and [overload.
 At the expected failure's slowdown, nine workers collapse too: 4 jobs were done in the first 80 s and none in the next, with 118 and 142 handshakes.
 A handshake then takes over a second of the store's time, so connections time out and are dialled again. That is a store with an 800th of a core, whatever its number of workers.
 
-**Open.** A fix needs admission of connections by the store's measured capacity. Time ran out. The bound on unaccepted work counts jobs and not bytes; filling a disk that way has no test.
+**Open.** A fix needs admission of connections by the store's measured capacity. Time ran out. The bound on unaccepted work counts jobs and not bytes, and no attempt was made to change that.
 
 **Test.** `tests/known_bugs/test_overload.py`.
