@@ -28,3 +28,16 @@ path would miss a link that is retargeted, or that resolves differently at each 
 **Tests.** `test_two_spellings_of_one_path_are_compared` and `test_earlier_key_of_an_unnormalized_path_is_compared`.
 
 **Cost.** One `realpath` for each file of each job. A path with a link adds a manifest column and an index entry.
+
+## Equal link targets at two sites
+
+An independent tester (a model) of that fix gave each site an archive of links into its own numbered objects. `objects/9` was another exposure at each site,
+so a correct release was refused, with no override.
+
+**Cause.** A target's key had no site unless some input's path differed by site.
+
+**Fix.** Targets are always keyed by site. So is every declared path, because a block without links may have read another block's target.
+
+**Test.** `test_one_link_target_may_name_different_files_at_two_sites`.
+
+**Cost.** Every file now has two index entries: 23 GB of `TMPDIR` instead of 12 GB for a survey year. `status` follows links only up to a million entries.

@@ -136,3 +136,16 @@ def test_one_path_may_name_different_files_at_two_sites(tmp_path):
         lambda batch, record: replace_digest(record, batch.stage_name),
         has_conflict=False,
     )
+
+
+def test_one_link_target_may_name_different_files_at_two_sites(tmp_path):
+    def rewrite_record(batch, record):
+        index = (SITES.index(batch.site) + (batch.stage_name == "patch")) % len(SITES)
+        return replace(replace_digest(record, batch.stage_name), target=f"/objects/{index}")
+
+    check_campaign(
+        tmp_path,
+        lambda _: {stage_name: f"{tmp_path}/{stage_name}" for stage_name in ("image", "patch")},
+        rewrite_record,
+        has_conflict=False,
+    )

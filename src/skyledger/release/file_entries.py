@@ -76,20 +76,21 @@ class ManifestIndexer:
         yield jobs, self._read_copy_keys(manifest, name)[jobs]
         paths = manifest.read_columns([f"external_{name}_path"])[0].to_pylist()
         # Earlier builds computed `ExternalFile.key` from the path as it was spelled.
-        aliases = [
-            {job: alias for job in jobs.tolist() if (alias := normalize_path(paths[job])) != paths[job]}
-        ]
+        aliases = {job: alias for job in jobs.tolist() if (alias := normalize_path(paths[job])) != paths[job]}
+        if aliases and not self._has_copy_paths():
+            keys = [compute_file_key([path]) for path in aliases.values()]
+            yield np.array(list(aliases)), np.array(keys, KEY_DTYPE)
+        if not self.with_local_keys:
+            return
+        # Two inputs or versions may give one site's file different copies. A link's target identifies a
+        # file only at its site, where a job of any block may have declared it.
+        local_paths = [{job: aliases.get(job, paths[job]) for job in jobs.tolist()}]
         if (column := f"external_{name}_target") in manifest.file.schema.names:
             targets = manifest.read_columns([column])[0].to_pylist()
-            aliases.append({job: target for job, target in enumerate(targets) if target})
-        if not self._has_copy_paths():
-            for path_by_job in filter(None, aliases):
-                keys = [compute_file_key([path]) for path in path_by_job.values()]
-                yield np.array(list(path_by_job)), np.array(keys, KEY_DTYPE)
-        elif self.with_local_keys:  # Two inputs or versions may give one site's file different copies.
-            sites = manifest.read_columns(["site"])[0].to_pylist()
-            for path_by_job in filter(None, [{job: paths[job] for job in jobs.tolist()}, *aliases]):
-                yield np.array(list(path_by_job)), _compute_local_keys(sites, path_by_job)
+            local_paths.append({job: target for job, target in enumerate(targets) if target})
+        sites = manifest.read_columns(["site"])[0].to_pylist()
+        for path_by_job in filter(None, local_paths):
+            yield np.array(list(path_by_job)), _compute_local_keys(sites, path_by_job)
 
     def _list_names(self, manifest: Manifest) -> list[str]:
         return [name for name in self.names if f"external_{name}_path" in manifest.file.schema.names]
