@@ -12,8 +12,28 @@ The last 16 digits of a digest now cover only software, and reuse compares the o
 **Rejected.** Withholding leases cannot tell which worker is outdated, and misses one that ran before the others started. Comparing whole digests would refuse any
 campaign whose jobs write to a named directory, or read a variable that differs by pilot. Comparing sites would refuse nearly every real cluster.
 
-**Not detected.** A whole site that is outdated, a stage without a digest, and pipeline versions that an earlier build submitted.
+**Not detected.** A whole site that is outdated, a stage whose software no worker of the site can inspect, and pipeline versions that an earlier build submitted.
 
 **Tests.** `test_release_with_an_outdated_workers_results_needs_an_operators_decision` and `test_final_digits_of_a_digest_depend_only_on_software`.
 
 **Cost.** Publication reads the manifests once more. A site with two architectures, or a system update without a declared `environment`, needs the option.
+
+## Gaps in the first fix
+
+An independent tester (a model) of that fix found these on real clusters.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A library was upgraded during a stage's first jobs, and the release mixed both versions | The check skipped `changed` | The worker measures again. If the software is equal, the row keeps its software digits; otherwise the release is refused |
+| An outdated worker with a hung mount had no digest, and its results were published | The check skipped nulls | Software is measured first, and its digits survive a failure on undeclared files. A null beside recorded software refuses the release |
+| A pilot's partition `test`, or a shadowed `sed` under `PATH=...:$PATH`, refused a release | Every variable's value was searched for programs | A pilot's variable counts only as a path or part of one, and search paths are not expanded |
+| A hung mount in a variable stopped a worker from loading | The mounts were checked from another list of paths than the search for programs used | The search checks each path that it derives |
+
+**Rejected.** Keeping the loaded digits in every `changed` row misses an upgrade during a stage's last jobs. Treating each as other software refuses a reinstallation.
+A timeout around the whole search would count a slow interpreter's start as a hang.
+
+**Tests.** `test_release_compares_the_software_of_results_that_are_not_reusable`, `test_changed_result_has_software_digits_only_while_the_contents_are_equal`,
+`test_digest_ignores_a_pilots_partition_and_shadowed_programs` and `test_hung_mount_in_a_variable_ends_the_search_for_programs`.
+
+**Cost.** The first completion after a change waits for one measurement. The release needs `--allow-mixed-software` if software changed under running jobs, even if they
+had already loaded it, or if a hung mount stopped one worker's search for programs. An edit of any covered file counts, such as a README in the stage's package.

@@ -5,6 +5,7 @@ import threading
 
 import pytest
 
+from skyledger.pipeline.environment.digests import confirm_environments
 from tests.pipeline.test_environment import (
     FUNCTION,
     WRAPPER,
@@ -144,20 +145,34 @@ def test_digest_omits_a_rotated_credential(installation, key, name, mode, is_cov
     assert digest and (installation.measure_stage(stage).digest != digest) == is_covered
 
 
-@pytest.mark.parametrize("function_name", ["stat", "scandir"])
-def test_hung_mount_gives_no_digest(installation, monkeypatch, caplog, function_name):
+@pytest.fixture(params=["stat", "scandir"])
+def block_mount(request, installation, monkeypatch):
+    """Return a function after which one system call hangs under the directory `flats`."""
+
     def block_on_mount(path, *arguments, **options):
-        if str(path).startswith(directory):
+        if str(path).startswith(f"{installation.root}/flats"):
+            assert threading.current_thread() is not caller, f"{path} is read without a timeout"
             has_ended.wait(5)
         return function(path, *arguments, **options)
 
-    directory, function, has_ended = (
-        f"{installation.root}/flats",
-        getattr(os, function_name),
-        threading.Event(),
-    )
-    monkeypatch.setattr("skyledger.pipeline.environment.data_files.MOUNT_TIMEOUT_S", 0.5, raising=False)
-    monkeypatch.setattr(os, function_name, block_on_mount)
-    assert installation.measure_stage(FUNCTION | {"parameters": {"root": directory}}).digest == ""
-    assert f"cannot read {directory}" in caplog.text
+    function, has_ended, caller = getattr(os, request.param), threading.Event(), threading.current_thread()
+    monkeypatch.setattr("skyledger.pipeline.environment.mounts.MOUNT_TIMEOUT_S", 0.5)
+    yield lambda: monkeypatch.setattr(os, request.param, block_on_mount)
     has_ended.set()
+
+
+def test_hung_mount_gives_no_digest(installation, block_mount, caplog):
+    stage = FUNCTION | {"parameters": {"root": (directory := f"{installation.root}/flats")}}
+    software_digits = installation.measure_stage(stage).digest[-16:]
+    block_mount()
+    assert (environment := installation.measure_stage(stage)).digest == ""
+    assert f"cannot read {directory}" in caplog.text
+    assert confirm_environments([environment]) == f"unrecorded-{software_digits}"
+
+
+@pytest.mark.parametrize("keys", [{}, {"environment": "sha256:0a"}])
+def test_hung_mount_in_a_variable_ends_the_search_for_programs(installation, block_mount, monkeypatch, keys):
+    monkeypatch.setenv("FLATS", f"{installation.root}/flats")
+    installation.write_files(build_stage_file("import subprocess; os.environ['FLATS']"))
+    block_mount()
+    assert confirm_environments([installation.measure_stage(FUNCTION, **keys)]) == ""

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
-from skyledger.pipeline.environment.digests import measure_environments
+from skyledger.pipeline.environment.digests import confirm_environments, measure_environments
 from skyledger.pipeline.versions import CODE_DIGEST_VERSION, pin_pipeline
 from skyledger.system.errors import InputError
 
@@ -468,3 +468,39 @@ def test_synthetic_pipeline_covers_its_libraries(tmp_path):
     spec = pin_pipeline(resolve_pipeline(PipelineConfig(synthetic=SyntheticPipeline())), tmp_path)
     for environment in measure_environments(spec, tmp_path):
         assert environment.digest and np.__file__ in environment.snapshot.versions
+
+
+@pytest.mark.parametrize(
+    ("stage", "files"),
+    [
+        (FUNCTION, build_stage_file("subprocess.run(['echo', os.environ['SLURM_JOB_PARTITION']])")),
+        (WRAPPER, build_wrapper_file('echo "$SLURM_JOB_PARTITION">/dev/null')),
+        (WRAPPER, build_wrapper_file("export PATH=/opt/survey/bin:$PATH\nsed")),
+    ],
+)
+def test_digest_ignores_a_pilots_partition_and_shadowed_programs(installation, monkeypatch, stage, files):
+    installation.write_files(files | {"opt/sed": SHELL})
+    digest = installation.measure_stage(stage).digest
+    monkeypatch.setenv("SLURM_JOB_PARTITION", "tool")
+    monkeypatch.setenv("PATH", f"{os.environ['PATH']}:{installation.root}/opt")
+    assert installation.measure_stage(stage).digest == digest != ""
+
+
+@pytest.mark.parametrize("text", ["$HOME/opt/fit", "ROOT/${USER}/fit", "$SCRATCH"])
+def test_pilots_variable_may_locate_a_program(installation, monkeypatch, text):
+    installation.write_files(build_wrapper_file(text) | {"opt/fit": SHELL})
+    monkeypatch.setenv("USER", "opt")
+    monkeypatch.setenv("SCRATCH", f"{installation.root}/opt/fit")
+    installation.check_coverage(WRAPPER, "opt/fit")
+
+
+def test_changed_result_has_software_digits_only_while_the_contents_are_equal(installation):
+    installation.write_files(build_stage_file("import gains"))
+    environment = installation.measure_stage(FUNCTION)
+    assert confirm_environments([environment]) == environment.digest
+    os.utime(installation.root / LIBRARY, (0, 0))
+    assert confirm_environments([environment]) == f"changed-{environment.digest[-16:]}"
+    installation.edit_file(LIBRARY)
+    assert confirm_environments([environment]) == "changed"
+    installation.write_files({LIBRARY: COMMON_FILES[LIBRARY]})
+    assert confirm_environments([environment]) == "changed"

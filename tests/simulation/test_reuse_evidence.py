@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import hashlib
+import itertools
 import os
 from unittest import mock
 
@@ -289,3 +290,31 @@ async def test_release_with_an_outdated_workers_results_needs_an_operators_decis
     cluster.pipeline.describe_environment = lambda *_: "upgraded"
     await run_campaign(cluster, "c", plan, reuse_from="b")
     await cluster.publish_release()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("digests", "reason"),
+    [
+        (["0" * 64, "changed-" + "0" * 16], None),
+        (["0" * 64, "unrecorded-" + "0" * 16], None),
+        (["", ""], None),
+        (["0" * 64, "unrecorded-" + "1" * 16], "2 environments"),
+        (["0" * 64, ""], "could not inspect"),
+        (["changed", "changed"], "changed while jobs ran"),
+    ],
+)
+def test_release_compares_the_software_of_results_that_are_not_reusable(monkeypatch, digests, reason):
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster):
+        plan = build_plan(cluster)
+        plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=4))
+        await run_campaign(cluster, "a", plan)
+        if reason:
+            with pytest.raises(ReleaseRefusedError, match=reason):
+                await publish_release(cluster.operators[LYRA])
+        await publish_release(cluster.operators[LYRA], allows_mixed_software=bool(reason))
+
+    values = itertools.cycle(digests)
+    monkeypatch.setattr("skyledger.worker.completions.confirm_environments", lambda _: next(values))
+    run_script()

@@ -5,7 +5,7 @@ Digests have no order, so only an operator can tell an outdated worker from an e
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +18,7 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.release import LIST_ENVIRONMENTS, AcceptedBlock, BuildRequest, EnvironmentUse
 from skyledger.release.accepted import list_accepted_blocks, read_manifests
 from skyledger.release.leaf_index import scan_manifests
-from skyledger.specs.pipeline import SOFTWARE_DIGEST_LENGTH
+from skyledger.specs.pipeline import CHANGED_ENVIRONMENT, SOFTWARE_DIGEST_LENGTH, UNRECORDED_ENVIRONMENT
 from skyledger.store.client import StoreClient
 from skyledger.system.errors import ReleaseRefusedError
 
@@ -47,12 +47,13 @@ async def check_software(stores: StoreClient, request: BuildRequest) -> None:
     for use in sorted(uses, key=lambda item: item.digest):
         if not any(use.digest.startswith(item.stages[use.stage].reuse_environments) for item in pipelines):
             group = groups[use.site, use.stage, versions[use.reused_from, use.version]]
-            group[use.digest[-SOFTWARE_DIGEST_LENGTH:]] = use.digest[:12]
+            # Without software digits, "changed" and "unrecorded" each count as other software.
+            label = use.digest if "-" in use.digest else use.digest[:12]
+            group[use.digest[-SOFTWARE_DIGEST_LENGTH:]] = label
     if reasons := [
-        f"{site}'s {stage} results of pipeline version {version!r} come from {len(digests)} environments "
-        f"with different software, such as {', '.join(list(digests.values())[:MAX_LISTED_DIGESTS])}"
+        f"{site}'s {stage} results of pipeline version {version!r} {_describe_mixture(digests)}"
         for (site, stage, version), digests in sorted(groups.items())
-        if len(digests) > 1
+        if len(digests) > 1 or CHANGED_ENVIRONMENT in digests
     ]:
         raise ReleaseRefusedError([*reasons, _REMEDY], is_permanent=True)
 
@@ -61,6 +62,15 @@ async def list_environments(stores: StoreClient, blocks: Sequence[AcceptedBlock]
     """A store's part of `check_software`."""
     manifests = await read_manifests(stores, blocks)
     return await asyncio.to_thread(lambda: list(dict.fromkeys(_iterate_uses(manifests))))
+
+
+def _describe_mixture(digests: Mapping[str, str]) -> str:
+    if CHANGED_ENVIRONMENT in digests:
+        return "may come from different software, because it changed while jobs ran"
+    if UNRECORDED_ENVIRONMENT in digests:
+        return "may come from different software, because a worker could not inspect its own"
+    labels = ", ".join(list(digests.values())[:MAX_LISTED_DIGESTS])
+    return f"come from {len(digests)} environments with different software, such as {labels}"
 
 
 def _map_comparable_versions(records: CampaignRecords) -> dict[tuple[str | None, str], str]:
@@ -89,10 +99,10 @@ def _iterate_uses(manifests: Iterable[bytes]) -> Iterator[EnvironmentUse]:
         table = file.read(_COLUMNS, use_threads=False)
         pairs, pair_codes = factorize_versions(table)
         digests, digest_codes = decode_strings(table["environment_digest"])
-        is_result = get_null_mask(table["exclusion_reason"]) & (digest_codes < len(digests))
+        digests.append(UNRECORDED_ENVIRONMENT)  # The code of a null.
+        is_result = get_null_mask(table["exclusion_reason"])
         stage = "image" if "detector" in names else "patch"
         for code in np.unique((pair_codes * len(digests) + digest_codes)[is_result]).tolist():
             pair_code, digest_code = divmod(code, len(digests))
             reused_from, version = pairs[pair_code]
-            if len(digest := digests[digest_code]) > SOFTWARE_DIGEST_LENGTH:  # Not "changed".
-                yield EnvironmentUse(manifest.header.site, stage, reused_from, version, digest)
+            yield EnvironmentUse(manifest.header.site, stage, reused_from, version, digests[digest_code])

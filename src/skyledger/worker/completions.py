@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
-from skyledger.pipeline.environment.digests import CHANGED_DIGEST
+from skyledger.pipeline.environment.digests import confirm_environments
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
@@ -111,9 +111,7 @@ class CompletionBuffer:
         return completion, packs
 
     def _confirm_environment(self) -> str:
-        environments = {lease.environment for lease in self._parts if lease.environment}
-        digests = {CHANGED_DIGEST if item.detect_change() else item.digest for item in environments}
-        return CHANGED_DIGEST if len(digests) > 1 else "".join(digests)
+        return confirm_environments({lease.environment for lease in self._parts if lease.environment})
 
     def _merge_outcomes(self) -> Outcomes:
         parts = list(chain.from_iterable(self._parts.values()))

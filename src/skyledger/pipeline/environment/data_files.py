@@ -7,11 +7,10 @@ import hashlib
 import os
 import re
 import stat
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import TypeVar
 
 from skyledger.config.command import expand_placeholders
 from skyledger.config.credentials import find_named_credential
@@ -19,15 +18,12 @@ from skyledger.pipeline.command_files import list_files
 from skyledger.pipeline.environment import references
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
+from skyledger.pipeline.environment.mounts import read_mount
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.system.blocked_calls import call_with_idle_timeout
 
-T = TypeVar("T")
-
-MOUNT_TIMEOUT_S = 20.0
 MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
 MAX_HASHED_BYTES = 1 << 16  # A larger file counts by its size and modification time.
 _SYSTEM_PATH = re.compile(r"/(dev|proc|sys|run|s?bin|lib\w*|usr/(s?bin|lib\w*))(/|$)|/((var/)?tmp|usr|etc)?$")
@@ -62,13 +58,6 @@ class DataFinder:
             *(found.variable_names for _, found in self._sources)
         )
 
-    def check_mounts(self) -> None:
-        """Raise `OpaqueEnvironmentError` if a named path hangs. Call it before searching for programs."""
-        words = self._setting_references.words.union(*(found.words for _, found in self._sources))
-        for path in set(_resolve_paths([*self._settings, *words])):
-            if not (_SYSTEM_PATH.match(str(path)) or self._is_unchecked(path)):
-                _read_mount(path, partial(os.path.exists, path))
-
     def describe_files(
         self, variables: Mapping[str, str], software_paths: Collection[str]
     ) -> dict[str, list[str]]:
@@ -91,7 +80,7 @@ class DataFinder:
         for root, name in names.items():
             if _SYSTEM_PATH.match(str(root)) or _OUTPUT_NAME.search(root.name) or self._is_unchecked(root):
                 continue
-            if lines := _read_mount(
+            if lines := read_mount(
                 root,
                 partial(self._describe_root, root, name, software_paths, is_required=root in required_paths),
             ):
@@ -158,14 +147,6 @@ class DataFinder:
         """Whether `root` is an installation prefix, or the location of declared external inputs."""
         paths = (*software_paths, *self._declared_patterns)
         return os.path.isdir(root / "bin") or any(path.startswith(str(root).rstrip("*")) for path in paths)
-
-
-def _read_mount(path: Path, read: Callable[[], T]) -> T:
-    """A worker must load the pipeline even if a mount hangs, because its jobs may not need it."""
-    try:
-        return call_with_idle_timeout(read, MOUNT_TIMEOUT_S)
-    except TimeoutError as error:
-        raise OpaqueEnvironmentError(f"cannot read {path}: {error}") from error
 
 
 def _names_credential(name: str) -> bool:

@@ -8,8 +8,9 @@ import os
 import platform
 import re
 import sys
+import threading
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import ExitStack
 from itertools import chain
 from pathlib import Path
@@ -17,14 +18,20 @@ from pathlib import Path
 from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
+from skyledger.pipeline.environment.mounts import MountTimeoutError
 from skyledger.pipeline.environment.variables import select_variables
-from skyledger.specs.pipeline import CONTAINER_DIGEST, SOFTWARE_DIGEST_LENGTH, PipelineSpec
+from skyledger.specs.pipeline import (
+    CHANGED_ENVIRONMENT,
+    CONTAINER_DIGEST,
+    SOFTWARE_DIGEST_LENGTH,
+    UNRECORDED_ENVIRONMENT,
+    PipelineSpec,
+)
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot, read_file_version
 
 logger = logging.getLogger(__name__)
 
-CHANGED_DIGEST = "changed"  # Recorded if a file changed around a job's attempt. No worker has this digest.
 # Each completion checks every file but those of a large installed distribution, which are checked at this
 # interval. Every installer replaces the distribution's RECORD, which each completion checks too.
 FULL_CHECK_INTERVAL_S = 10.0
@@ -39,17 +46,23 @@ class Environment:
 
     def __init__(
         self,
-        labels: Iterable[str] = (),
+        labels: Iterable[str] | None = None,
         groups: Iterable[list[SoftwareFile]] = (),
-        data_labels: Iterable[str] = (),
+        data_labels: Iterable[str] | None = (),
     ) -> None:
-        """`labels` and `groups` describe software, and `data_labels` variables and undeclared files."""
+        """`labels` and `groups` describe software, and `data_labels` variables and undeclared files.
+
+        Either kind of labels is None if its inspection failed.
+        """
+        self.repeat_measurement: Callable[[], Environment] = Environment
+        self._measurement_lock = threading.Lock()
+        self._latest_measurement = self
         self._has_changed = False
         # Installers that share files between environments add hard links, which change the ctime.
         self.snapshot = FileSnapshot(ignores_ctime=True)
         self._frequent_paths: list[str] = []
         self._checked_at = self._fully_checked_at = time.monotonic()
-        lines = set(labels)
+        lines = set(labels or ())
         for files in groups:
             is_large = len(files) > MAX_SMALL_LIBRARY_FILES and files[0].path.endswith("/RECORD")
             self.snapshot.add_paths(file.path for file in files)
@@ -58,8 +71,10 @@ class Environment:
                     self._frequent_paths.append(file.path)
                 if file.name:
                     lines.add(f"{file.name} {file.sha256 or _hash_file(file)}")
-        length, all_lines = SOFTWARE_DIGEST_LENGTH, lines.union(data_labels)
-        self.digest = _hash_lines(all_lines)[:-length] + _hash_lines(lines)[-length:] if all_lines else ""
+        length, all_lines = SOFTWARE_DIGEST_LENGTH, lines.union(data_labels or ())
+        self.software_digest = "" if labels is None else _hash_lines(lines)[-length:]
+        has_digest = all_lines and data_labels is not None
+        self.digest = _hash_lines(all_lines)[:-length] + self.software_digest if has_digest else ""
 
     def needs_check(self, max_age_s: float) -> bool:
         """Does not block. All workers of a process, and their completions, share the checks."""
@@ -76,6 +91,32 @@ class Environment:
             logger.warning("%s has changed, so the pipeline will be loaded again", path)
             self._has_changed = True
         return self._has_changed
+
+    def has_same_software(self) -> bool:
+        """Return whether `software_digest` has survived all changes so far, as it does a reinstallation."""
+        with self._measurement_lock:
+            latest = self._latest_measurement
+            if latest.software_digest == self.software_digest and latest.detect_change():
+                try:
+                    self._latest_measurement = self.repeat_measurement()
+                except InputError:
+                    self._latest_measurement = Environment()
+            return self._latest_measurement.software_digest == self.software_digest
+
+
+def confirm_environments(environments: Collection[Environment]) -> str:
+    """Blocks. Return the `environment_digest` of attempts that have finished in `environments` by now.
+
+    A result that is not reusable keeps its software digits, if they are known, which publication compares.
+    """
+    digests = {CHANGED_ENVIRONMENT if item.detect_change() else item.digest for item in environments}
+    software_digests = {item.software_digest for item in environments}
+    digest = CHANGED_ENVIRONMENT if len(digests) > 1 else "".join(digests)
+    if digest not in (CHANGED_ENVIRONMENT, "") or not any(software_digests):
+        return digest
+    if len(software_digests) > 1 or not all(item.has_same_software() for item in environments):
+        return CHANGED_ENVIRONMENT
+    return f"{digest or UNRECORDED_ENVIRONMENT}-{software_digests.pop()}"
 
 
 class ImportTracker:
@@ -104,9 +145,22 @@ class ImportTracker:
 
 def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Environment]:
     """Blocks. Return each stage's environment. Raises `InputError` if a declared lock file is unreadable."""
+    environments = _measure_stages(spec, spec.stages, directory)
+    for name, environment in zip(spec.stages, environments, strict=True):
+        environment.repeat_measurement = functools.partial(_repeat_measurement, spec, name, directory)
+    return environments
+
+
+def _repeat_measurement(spec: PipelineSpec, stage_name: str, directory: Path | None) -> Environment:
+    return _measure_stages(spec, [stage_name], directory)[0]
+
+
+def _measure_stages(
+    spec: PipelineSpec, stage_names: Iterable[str], directory: Path | None
+) -> list[Environment]:
     with ExitStack() as processes:
         index = SoftwareIndex(processes)
-        return [_measure_stage(spec, name, directory, index) for name in spec.stages]
+        return [_measure_stage(spec, name, directory, index) for name in stage_names]
 
 
 def _measure_stage(
@@ -117,12 +171,8 @@ def _measure_stage(
     if not spec.code_digest:
         return Environment(labels if stage.environment else [f"python {platform.python_version()}"], groups)
     try:
-        (data_finder := DataFinder(spec, stage_name, directory)).check_mounts()
         finder = _find_software(spec, stage_name, directory, index)
-        names = finder.variable_names | data_finder.variable_names
-        variables = select_variables({name for name in names if f"env.{name}" not in stage.unchecked_inputs})
-        data_files = data_finder.describe_files(variables, finder.list_paths())
-        data_labels = chain((f"${name}={value}" for name, value in variables.items()), *data_files.values())
+        data_labels, data_names = _describe_data(spec, stage_name, directory, finder)
         software = {
             path: files
             for path, files in finder.groups.items()
@@ -132,9 +182,27 @@ def _measure_stage(
     except _INSPECTION_ERRORS as error:
         logger.warning("no %s result is reusable: %s", stage_name, error)
         return Environment()
-    covered = ", ".join(sorted([*finder.labels, *variables, *software, *data_files]))
-    logger.info("the %s stage has environment %s: %s", stage_name, environment.digest, covered)
+    covered = ", ".join(sorted([*finder.labels, *software, *data_names]))
+    digest = environment.digest or f"{UNRECORDED_ENVIRONMENT}-{environment.software_digest}"
+    logger.info("the %s stage has environment %s: %s", stage_name, digest, covered)
     return environment
+
+
+def _describe_data(
+    spec: PipelineSpec, stage_name: str, directory: Path | None, finder: SoftwareFinder
+) -> tuple[list[str] | None, list[str]]:
+    """Return the `data_labels` of an `Environment`, and the variables and paths that they cover."""
+    unchecked_inputs = spec.stages[stage_name].unchecked_inputs
+    try:
+        data_finder = DataFinder(spec, stage_name, directory)
+        names = finder.variable_names | data_finder.variable_names
+        variables = select_variables({name for name in names if f"env.{name}" not in unchecked_inputs})
+        data_files = data_finder.describe_files(variables, finder.list_paths())
+    except _INSPECTION_ERRORS as error:
+        logger.warning("no %s result is reusable: %s", stage_name, error)
+        return None, []
+    labels = chain((f"${name}={value}" for name, value in variables.items()), *data_files.values())
+    return list(labels), [*variables, *data_files]
 
 
 def _find_software(
@@ -143,6 +211,8 @@ def _find_software(
     """If inspection fails, a declared environment stands for all software."""
     try:
         (finder := SoftwareFinder(spec, stage_name, directory, index)).find_software()
+    except MountTimeoutError:  # The declaration alone would give this worker other software digits.
+        raise
     except _INSPECTION_ERRORS as error:
         if not spec.stages[stage_name].environment:
             raise OpaqueEnvironmentError(f"{error}; set the key `environment`") from error

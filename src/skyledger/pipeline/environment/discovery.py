@@ -22,6 +22,7 @@ from skyledger.pipeline.environment.libraries import (
     OpaqueEnvironmentError,
     SoftwareFile,
 )
+from skyledger.pipeline.environment.mounts import check_mounts, read_mount
 from skyledger.pipeline.environment.programs import ProgramIndex
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.variables import find_variable_names, omit_login_names
@@ -88,6 +89,7 @@ class SoftwareFinder:
         self._located_names: set[str] = set()  # The top-level modules that have been found.
         self._binary_paths: set[str] = set()
         self._visited: set[object] = set()
+        self._checked_paths: set[Path] = set()  # Their mounts have responded.
 
     def find_software(self) -> None:
         """Fill `labels` and `groups`. Raises `OpaqueEnvironmentError` and `OSError`."""
@@ -119,6 +121,14 @@ class SoftwareFinder:
         is_new = key not in self._visited
         self._visited.add(key)
         return is_new
+
+    def _list_paths(self, words: Iterable[str], directory: Path | None) -> list[Path]:
+        """Raises `MountTimeoutError`, so that the caller does not block on one of the paths."""
+        paths = _expand_words(words, directory)
+        if new_paths := set(paths) - self._checked_paths:
+            check_mounts(new_paths)
+            self._checked_paths |= new_paths
+        return paths
 
     def _add_entry_point(self) -> None:
         words = set(self._parameter_words)
@@ -154,7 +164,7 @@ class SoftwareFinder:
         self._sources.append((directory, found))
         self._modules |= found.modules
         if found.changes_search_path:
-            paths = filter(os.path.isdir, _list_paths(found.words | self._parameter_words, directory))
+            paths = filter(os.path.isdir, self._list_paths(found.words | self._parameter_words, directory))
             # Under the root directory, a name such as `data` would be taken for a namespace package.
             self._search_directories |= {
                 Path(path) for path in map(os.path.normpath, paths) if path.strip("/")
@@ -171,11 +181,14 @@ class SoftwareFinder:
         if not any(found.executes_files for _, found in sources):
             return
         for directory, found in sources:
-            for path in filter(os.path.isfile, _list_paths(found.sourced_words, directory)):
+            for path in filter(os.path.isfile, self._list_paths(found.sourced_words, directory)):
                 self._add_program(path)
             key = directory, len(self._search_directories)
             words = [word for word in found.words if self._mark_visited("word", word, key)]
-            paths = [*filter(_is_code_file, _list_paths(words, directory)), *self._programs.find_files(words)]
+            paths = [
+                *filter(_is_code_file, self._list_paths(words, directory)),
+                *self._programs.find_files(words),
+            ]
             for item, word in product(self._search_directories, words):
                 if "/" not in word and os.access(item / word, os.X_OK):
                     paths.append(item / word)
@@ -189,14 +202,19 @@ class SoftwareFinder:
     def _find_joined_paths(self) -> list[Path]:
         """Return the programs whose directory is one word, and whose name is another."""
         names = {os.path.basename(word) for _, found in self._sources for word in found.words}
-        roots = {path for directory, found in self._sources for path in _list_paths(found.words, directory)}
-        return [path for root in roots for path in self._programs.find_programs_under(root, names)]
+        roots = {
+            path for directory, found in self._sources for path in self._list_paths(found.words, directory)
+        }
+        return read_mount(  # A client may have cached a directory's attributes, but not its entries.
+            "a directory that the stage names",
+            lambda: [path for root in roots for path in self._programs.find_programs_under(root, names)],
+        )
 
     def _add_library_programs(self) -> None:
         """Cover what a library may run, by its own or the stage's name, and what those scripts name."""
         words = self._library_words.union(*(found.words for _, found in self._sources))
         words -= _DEVELOPMENT_TOOLS | _IGNORED_MODULES
-        paths = [*filter(_is_code_file, _list_paths(words, None)), *self._programs.find_files(words)]
+        paths = [*filter(_is_code_file, self._list_paths(words, None)), *self._programs.find_files(words)]
         for path in paths + self._find_joined_paths():
             if _PYTHON_PROGRAM.fullmatch(path.name) or not self._mark_visited("library program", path):
                 continue
@@ -297,7 +315,7 @@ class SoftwareFinder:
         if self._mark_visited("source", path):
             self._add_references(path.parent, found := self._index.parse_python_file(path, package))
             if found.uses_own_path and not package and os.path.realpath(path) not in self._code_paths:
-                for data_path in filter(os.path.isfile, _list_paths(found.words, path.parent)):
+                for data_path in filter(os.path.isfile, self._list_paths(found.words, path.parent)):
                     if data_path.is_relative_to(path.parent):
                         self.groups[str(data_path)] = [SoftwareFile(data_path.name, str(data_path))]
 
@@ -338,7 +356,7 @@ def _refuse_launcher(found: References) -> None:
         raise OpaqueEnvironmentError(f"the stage selects its software with {found.launcher[0].strip()!r}")
 
 
-def _list_paths(words: Iterable[str], directory: Path | None) -> list[Path]:
+def _expand_words(words: Iterable[str], directory: Path | None) -> list[Path]:
     """A word that starts with a slash may follow an expression for its script's own `directory`."""
     paths = []
     for word in words:

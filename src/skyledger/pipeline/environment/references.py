@@ -7,12 +7,12 @@ from pathlib import Path
 from string import Template
 from typing import TypeGuard
 
-from skyledger.pipeline.environment.programs import read_job_variables
-from skyledger.pipeline.environment.variables import find_variable_names
+from skyledger.pipeline.environment.variables import find_variable_names, select_substituted_variables
 from skyledger.pipeline.imports import parse_imports, parse_nodes
 
 MAX_WHOLLY_SCANNED_MODULES = 32
 _WORD = re.compile(r"[\w./+@~-]{1,255}")
+_SHELL_WORD = re.compile(r"[\w./+@~${}-]+")
 _COMMENT = re.compile(r"(?:^|\s)#(?!!).*", re.MULTILINE)
 _ASSIGNMENT = re.compile(r"""(\w+)=["']?(/[\w./+@-]+)""")
 _IMPORT = r"(?:from +(\w[\w.]*) +import +\(?\s*(\w*)|import +(\w[\w., ]*))"
@@ -79,7 +79,7 @@ def list_setting_words(text: str) -> set[str]:
 def parse_shell_text(text: str) -> References:
     """`text` is a command line, or a script in any language but Python."""
     variable_names = find_variable_names(text := _COMMENT.sub("", text))
-    text = Template(text).safe_substitute(read_job_variables())
+    text = _substitute_variables(text)
     for name, value in _ASSIGNMENT.findall(text):
         text = value.join(re.split(rf"\${name}\b|\$\{{{name}\}}", text))
     return References(
@@ -99,7 +99,7 @@ def parse_python_file(path: Path, package: str) -> References:
     source = path.read_bytes()
     nodes, text = parse_nodes(source), source.decode(errors="replace")
     imports = {name.removesuffix(".*") for name in parse_imports(path, package) if name}
-    variables = read_job_variables()
+    variables = select_substituted_variables()
     docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
     constants = [node.value for node in nodes if isinstance(node, ast.Constant) and node not in docstrings]
     # A string may name the environment variable that holds a path.
@@ -132,6 +132,13 @@ def parse_library(paths: tuple[str, ...]) -> References:
         modules={*_find_imports(_IMPORT_LINE, "".join(texts)), *named_modules},
         words=words,
         variable_names=find_variable_names("".join(readers)),
+    )
+
+
+def _substitute_variables(text: str) -> str:
+    variables, path_variables = (select_substituted_variables(is_in_path=item) for item in (False, True))
+    return _SHELL_WORD.sub(
+        lambda word: Template(word[0]).safe_substitute(path_variables if "/" in word[0] else variables), text
     )
 
 

@@ -17,6 +17,7 @@ _IGNORED_NAME = re.compile(
     r"|SHELL|SHLVL|DISPLAY|TERM|TMUX|STY|INVOCATION_ID|JOURNAL_STREAM",
     re.IGNORECASE,
 )
+_SEARCH_PATH_NAMES = ("PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "MANPATH")
 # Libraries such as click and numba read these from a login, but a stage may use the name for a setting.
 _LOGIN_NAME = re.compile(
     r"LANG|LANGUAGE|(?:LC|TERM|TMUX|JPY)_.*|EDITOR|VISUAL|PAGER|LESS|BROWSER|WAYLAND_DISPLAY|USERNAME"
@@ -31,6 +32,19 @@ def find_variable_names(text: str) -> set[str]:
 
 def omit_login_names(names: Collection[str]) -> set[str]:
     return {name for name in names if not _LOGIN_NAME.fullmatch(name)}
+
+
+def select_substituted_variables(*, is_in_path: bool = False) -> dict[str, str]:
+    """Return the variables whose values may name software. `is_in_path` is for a component of a path.
+
+    A pilot's partition `test` is no program. A search path is searched in order, which omits shadowed files.
+    """
+    return {
+        name: value
+        for name, value in read_job_variables().items()
+        if name not in _SEARCH_PATH_NAMES
+        and (is_in_path or "/" in value or not _IGNORED_NAME.fullmatch(name))
+    }
 
 
 def select_variables(names: Collection[str]) -> dict[str, str]:
