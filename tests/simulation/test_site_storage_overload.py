@@ -193,3 +193,41 @@ async def test_large_write_is_confirmed_although_each_read_is_slow(cluster) -> N
 
     with mock.patch.object(SiteStorage, "start_read", read_slowly):
         assert await network.call(STORES[0], CONFIRM_WRITE, [file for file, _ in items], timeout_s=5)
+
+
+@simulate_cluster(**IDLE_SITE)
+async def test_worker_writes_a_file_again_if_its_confirmation_stays_throttled(cluster) -> None:
+    await check_repeated_write(cluster, ThrottledError(errno.EBUSY, "SlowDown"), 60)
+
+
+@simulate_cluster(**IDLE_SITE)
+async def test_worker_writes_a_file_again_if_its_confirmation_keeps_failing(cluster) -> None:
+    await check_repeated_write(cluster, OSError(errno.EIO, "InternalError"), 200)
+
+
+async def check_repeated_write(cluster, read_error, timeout_s):
+    _, client, _ = await store_files(cluster, 1)
+    file, contents = make_file(100)
+    write_times, put_container = [], SiteStorage.put_container
+
+    def record_write(storage, *arguments):
+        write_times.append(get_time())
+        put_container(storage, *arguments)
+
+    def fail_read(_host, path):
+        if file.digest.hex() in path and len(write_times) < 2:
+            raise read_error
+
+    async def put_until_confirmed():
+        while True:
+            try:
+                return await client.put_files([(file, contents)])
+            except RpcError:
+                await asyncio.sleep(1)
+
+    with (
+        throttle_reads(fail_read),
+        mock.patch.object(SiteStorage, "put_container", record_write),
+    ):
+        await asyncio.wait_for(put_until_confirmed(), timeout_s)
+    assert len(write_times) == 2 and write_times[1] - write_times[0] >= 30

@@ -84,7 +84,10 @@ class DirectAccess:
             return self._storage
 
     async def put_files(self, files: _Files) -> None:
-        """Return once stores see `files` (R16.4). A retry repeats no write that is running or has ended."""
+        """Return once stores see `files` (R16.4).
+
+        A retry repeats no write that is running, and an unconfirmed one only after its deadline.
+        """
         storage = await self._open_storage()
         url = storage.address.url
         try:
@@ -117,7 +120,12 @@ class DirectAccess:
             with suppress(RpcError):  # Workers without the storage must not hold other workers' permits.
                 await self._call_store(self.store_key, CONFIRM_WRITE, files)
             raise
-        is_visible = await self._call_store(self.store_key, CONFIRM_WRITE, files)
+        try:
+            is_visible = await self._call_store(self.store_key, CONFIRM_WRITE, files)
+        except RpcError:
+            if get_time() > write.deadline:  # The object may stay unreadable until it is overwritten.
+                self._writes.pop(key, None)
+            raise
         self._writes.pop(key, None)
         if not is_visible:
             message = self._record_mismatch(storage, "a store does not see the files that this machine wrote")

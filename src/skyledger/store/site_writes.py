@@ -3,6 +3,8 @@
 import asyncio
 from typing import NamedTuple
 
+from cachetools import LRUCache
+
 from skyledger.net.limiter import TARGET_DELAY_S, AdmissionQueue, Permits
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.files import FileRef
@@ -18,12 +20,14 @@ from skyledger.protocol.site_storage import (
 from skyledger.store.retention import RetentionTable
 from skyledger.store.server import validate_files
 from skyledger.store.site_mount import MountVerifier
-from skyledger.store.site_storage import SiteStorage
+from skyledger.store.site_storage import SiteStorage, report_throttling
+from skyledger.system.clock import get_time
 
 MIN_PERMIT_COUNT = 16
 # A refusal loses the order of arrival, and a block waits for its last write. So the queue is long.
 MAX_QUEUED_WRITES = 2048
 PERMIT_TIMEOUT_S = 3 * PERMIT_RENEWAL_INTERVAL_S
+THROTTLED_CONFIRMATION_TIMEOUT_S = 30.0
 
 
 class _Write(NamedTuple):
@@ -44,6 +48,7 @@ class WriteCoordinator:
         self._verifier = verifier
         self._retention = retention
         self._writes: dict[tuple[FileRef, ...], _Write] = {}
+        self._throttled_since: LRUCache[tuple[FileRef, ...], float] = LRUCache(MAX_QUEUED_WRITES)
 
     def register_handlers(self, network: Network) -> None:
         network.register_handler(LOCATE_STORAGE, self._locate_storage)
@@ -81,11 +86,32 @@ class WriteCoordinator:
         validate_files(files)
         had_permit = self._end_write(tuple(files))
         needed_files = [file for file in files if not self._retention.is_refused(file)]
-        verifier = self._verifier
-        await verifier.check_mount()
-        has_files = await verifier.has_files(needed_files) and await verifier.confirm_files(needed_files)
+        await self._verifier.check_mount()
+        has_files = await self._find_files(needed_files)
         if has_files and had_permit:
             duration_s = TARGET_DELAY_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
             self._queue.add_permits(1)
             asyncio.get_running_loop().call_later(duration_s, self._queue.add_permits, -1)
+        return has_files
+
+    async def _find_files(self, files: list[FileRef]) -> bool:
+        """Return False if `files` stay throttled and the marker is readable, which causes a new write.
+
+        A server may throttle one damaged object until it is overwritten.
+        """
+        key = tuple(files)
+        try:
+            has_files = await self._verifier.has_files(files) and await self._verifier.confirm_files(files)
+        except RpcError as error:
+            if not error.is_overload:
+                raise
+            if (
+                get_time() - self._throttled_since.setdefault(key, get_time())
+                < THROTTLED_CONFIRMATION_TIMEOUT_S
+            ):
+                raise
+            with report_throttling(self._storage.address.url):
+                await self._storage.start_read(self._storage.check_marker)
+            has_files = False
+        self._throttled_since.pop(key, None)
         return has_files
