@@ -33,3 +33,6 @@ A store confirms no write before its first heartbeat is answered. Without a witn
 A store now skips a file that has a later generation, so one delay replaces at most one of the two (`test_delayed_write_does_not_replace_a_later_generation`). That costs two reads every 4 s.
 Unique names were rejected, because a registry that is restored from a backup must still find its old generation.
 Rerunning that script showed that the hung store could get every request, which stopped the generations. The leader now prefers another store after an unanswered request (`tests/registry/test_storage_binding.py`).
+
+**Fourth round.** An independent tester (a model) found that a cluster on 127.0.0.1 with its dashboard on `localhost` counted two hosts, and so refused its local storage.
+Those names and `::1` no longer count (`test_aliases_of_the_local_host_count_as_no_additional_host`). Other loopback addresses remain separate hosts, as they are for placement.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from skyledger.config.cluster import ClusterConfig, SiteConfig
 from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress
 from skyledger.store.site_storage import GENERATION_FILE_COUNT, SiteStorage
 from skyledger.system import mounts
@@ -92,3 +93,18 @@ def test_delayed_write_does_not_replace_a_later_generation(tmp_path, monkeypatch
     monkeypatch.setattr(slow_storage, "write_probe", write_after_delay)
     slow_storage.write_generation(GenerationChange(6, 7))
     assert storage.find_generation_failure(later_generation) is None
+
+
+@pytest.mark.parametrize(
+    ("hosts", "expected"),
+    [
+        (("127.0.0.1", "localhost", "[::1]"), False),
+        (("node1", "Localhost", "NODE1"), False),
+        (("node1", "node2", "localhost"), True),
+    ],
+)
+def test_aliases_of_the_local_host_count_as_no_additional_host(hosts, expected):
+    sites = {
+        site: SiteConfig((f"{host}:1",) * 3, (f"{host}:2",)) for site, host in zip("abc", hosts, strict=True)
+    }
+    assert ClusterConfig(sites).has_multiple_hosts() == expected

@@ -19,6 +19,7 @@ from skyledger.system.errors import InputError
 SITE_COUNT = 3
 REGISTRY_NODE_COUNTS = (3, 5)
 MIN_PACK_COPIES = 2
+LOCAL_HOST_ALIASES = frozenset({"localhost", "127.0.0.1", "::1"})
 MAX_INCARNATION = (1 << 15) - 1  # An incarnation must fit in a Raft nonce.
 
 LinkCap = Annotated[float, msgspec.Meta(ge=1, le=1e9)]  # Mbit/s
@@ -137,6 +138,10 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
         hosts += [host for site in self.sites.values() for group in site.workers for host in group.host_names]
         hosts += [site.dashboard.host for site in self.sites.values() if site.dashboard]
         return list(dict.fromkeys(hosts))
+
+    def has_multiple_hosts(self) -> bool:
+        """Every machine has the `LOCAL_HOST_ALIASES`, so they denote no additional host."""
+        return len({host.lower() for host in self.list_hosts()} - LOCAL_HOST_ALIASES) > 1
 
     def get_incarnation(self, name: str) -> int:
         return self.incarnations.get(name, 0)

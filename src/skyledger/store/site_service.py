@@ -71,6 +71,6 @@ async def open_site_storage(
     address = StorageAddress(url, f"{network.validator.hello.cluster_id}/{site}")
     storage = await asyncio.to_thread(SiteStorage, address, MAX_RETRY_DELAY_S)
     # A cluster on one host, such as a testbed, has only that host's directories.
-    shares_host = cluster.store_host_counts[site] == 1 and len(cluster.list_hosts()) > 1
+    shares_host = cluster.store_host_counts[site] == 1 and cluster.has_multiple_hosts()
     placement = Placement(cluster, site)
     return SiteStorageService(name, placement, storage, network, disk, random, shares_host=shares_host)
