@@ -37,5 +37,12 @@ It saves them in `stamp.nonces`, so that the backup from before this build still
 This costs two stamp fields, and a first start of the stores that waits for two sites. Nodes refuse each other for about a second while they adopt tokens.
 In a cluster with a derived id, an earlier build's backup is refused if it shares no nonce with the ledger at this build's first start or since.
 
+**Fourth round.** An independent tester (a model) restored all registry nodes from a backup of 8131c54. They drew new tokens, and every store exited and advised an empty directory.
+A cluster that an earlier build stamped now also records its replicated nonces as tokens, at most the lowest 128, by which its stores recognize the restored nodes. They therefore also accept a rehearsal on a copy of that data, until a ledger quorum stops it.
+A first version let registry nodes match by nonces too. Two restored sites then admitted the third, whose log had diverged, and their six nodes exited with `conflicts with committed index`.
+The third site's registry nodes therefore stay refused, and their message says to restore the same backup.
+A backup without a common nonce, or of a5ad806, cannot be told from a rehearsal. Its stores still exit, and their message says how to stamp them again with their files. No refusal advises deleting data.
+Tests: `test_quorum_restored_from_a_backup_without_tokens_accepts_stores_and_no_diverged_ledger` and `test_store_with_other_tokens_...`.
+
 **Still open.** A rehearsal on a copy of the cluster's own data shares its nonces. Its directory is refused once the real cluster has tokens, but passes its own to a cluster that has none yet (`tests/known_bugs/test_rehearsals.py`).
 Ignoring peers' tokens would leave the third site waiting whenever only one other site is up.

@@ -102,6 +102,59 @@ def test_backup_of_an_earlier_build_is_refused_until_its_ledger_matches(is_forei
     run_simulation(run())
 
 
+@pytest.mark.parametrize("has_stores", [False, True])
+@pytest.mark.parametrize("site_count", [2, 3])
+def test_quorum_restored_from_a_backup_without_tokens_accepts_stores_and_no_diverged_ledger(
+    site_count, has_stores
+):
+    async def run():
+        machines, backup = create_upgraded_machines(), create_upgraded_machines()
+        remove_tokens(machines)
+        remove_tokens(backup)
+        await machines.start_nodes(CLUSTER.nodes)
+        machines.cut_power(CLUSTER.nodes)
+        restored_names = NAMES[: 3 * site_count] + (STORES[:site_count] if has_stores else [])
+        machines.disks.update({name: backup.disks[name] for name in restored_names})
+        await machines.start_nodes(restored_names)
+        await machines.start_nodes([name for name in CLUSTER.nodes if name not in restored_names])
+        for formation in machines.formations.values():  # As after a refused Raft message.
+            formation._network.validator.mismatch_seen.set()
+        await asyncio.sleep(10)
+        diverged_names = NAMES[3 * site_count :]
+        assert sorted(machines.refusals) == diverged_names
+        assert all("same backup" in refusal for refusal in machines.refusals.values())
+        machines.cut_power(diverged_names)
+        machines.disks.update({name: backup.disks[name] for name in diverged_names})
+        await machines.start_nodes(diverged_names)
+        assert machines.list_started_nodes() == sorted(CLUSTER.nodes)
+        validators = [formation._network.validator for formation in machines.formations.values()]
+        assert all(validator.hello.cluster_tokens for validator in validators)
+        assert not any(
+            first.find_mismatch("a", second.hello) for first in validators for second in validators
+        )
+
+    run_simulation(run())
+
+
+def test_store_with_other_tokens_keeps_its_files_and_joins_once_it_is_stamped_again():
+    async def run():
+        machines, name = create_upgraded_machines(), STORES[0]
+        await machines.start_nodes(CLUSTER.nodes)
+        machines.cut_power(CLUSTER.nodes)
+        backup = create_upgraded_machines()
+        machines.disks.update({each: backup.disks[each] for each in NAMES})
+        await machines.start_nodes(NAMES)
+        await machines.start_nodes([name])
+        refusal = machines.refusals[name]
+        assert "Do not delete" in refusal and "cluster upgrade" in refusal
+        machines.cut_power([name])
+        write_derived_stamp(machines.disks[name], build_stamp(CLUSTER, name, "derived"))
+        await machines.start_nodes([name])
+        assert name in machines.list_started_nodes()
+
+    run_simulation(run())
+
+
 def test_nodes_without_tokens_accept_only_peers_with_the_same_ledger():
     async def run():
         remove_tokens(machines := create_upgraded_machines(NAMES[2:3]))

@@ -43,7 +43,8 @@ def stamp_directories(
                 if markers[name].exists():
                     raise SkyledgerError(
                         f"{directories[name]} has no stamp although {name} was upgraded before, so it is "
-                        "a restored backup, possibly of another cluster. Empty it, and its peers refill it. "
+                        "a restored backup, possibly of another cluster. Move it away, and its peers "
+                        "refill an empty directory. "
                         f"Only to repeat the upgrade of the whole cluster, delete {markers[name]}"
                     )
                 locks.enter_context(lock_data_directory(directories[name]))

@@ -22,14 +22,23 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
     node: str | None = None  # A certificate proves only a site and a role.
     cluster_tokens: tuple[str, ...] = ()  # See `Stamp`.
     ledger_nonces: frozenset[int] = frozenset()  # Sent instead by a registry node that still needs tokens.
+    is_store: bool = False  # Sent with `cluster_tokens`.
 
 
 INITIAL_HELLO = Hello()
+NONCE_TOKEN_PREFIX = "nonce-"
 
 
-def are_tokens_conflicting(first: tuple[str, ...], second: tuple[str, ...]) -> bool:
-    """Return whether two `cluster_tokens` are of different clusters. Empty ones match any."""
-    return bool(first and second) and set(first).isdisjoint(second)
+def are_tokens_conflicting(
+    first: tuple[str, ...], second: tuple[str, ...], *, has_store: bool = False
+) -> bool:
+    """Return whether two `cluster_tokens` are of different clusters. Empty ones match any.
+
+    A common nonce suffices only if one side is a store. The logs of two registry nodes may have diverged.
+    """
+    common_tokens = set(first).intersection(second)
+    has_match = any(has_store or not token.startswith(NONCE_TOKEN_PREFIX) for token in common_tokens)
+    return bool(first and second) and not has_match
 
 
 def _are_ledgers_conflicting(first: Hello, second: Hello) -> bool:
@@ -38,7 +47,9 @@ def _are_ledgers_conflicting(first: Hello, second: Hello) -> bool:
         return first.ledger_nonces.isdisjoint(second.ledger_nonces)
     if first.ledger_nonces or second.ledger_nonces:
         return bool(first.cluster_tokens or second.cluster_tokens)
-    return are_tokens_conflicting(first.cluster_tokens, second.cluster_tokens)
+    return are_tokens_conflicting(
+        first.cluster_tokens, second.cluster_tokens, has_store=first.is_store or second.is_store
+    )
 
 
 class PeerValidator:

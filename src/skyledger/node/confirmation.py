@@ -5,16 +5,26 @@ the random nonces of its members (R12.3). Two logs have one in common only if th
 
 Compaction removes nonces, so the confirmed nodes record lasting evidence. Each has a random `node_token`, and
 takes as its `cluster_tokens` those of a ledger quorum. Quorums intersect, so any two nodes' sets do too.
+A quorum that is restored from an earlier build's backup draws new tokens, so a cluster that such a build has
+stamped also records its nonces as tokens, by which its stores recognize that quorum.
 """
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.net.validation import NONCE_TOKEN_PREFIX
 from skyledger.node.discovery import CALL_TIMEOUT_S, is_ledger_quorum
-from skyledger.node.stamp import EMPTY_DIRECTORY_REMEDY, NONCES_FILE, UNCONFIRMED_FILE, read_file, write_file
+from skyledger.node.stamp import (
+    FOREIGN_DIRECTORY_REMEDY,
+    NONCES_FILE,
+    UNCONFIRMED_FILE,
+    read_file,
+    write_file,
+)
 from skyledger.protocol.deployment import GET_LEDGER_NONCES, LedgerNonces, Stamp
 from skyledger.raft.directory import GroupDirectory
 from skyledger.raft.recovery import read_logged_nonces
@@ -24,6 +34,7 @@ from skyledger.system.errors import NodeRefusedError, SkyledgerError
 
 LEDGER_DIRECTORY = "ledger"  # As a5ad806 named it.
 NONCES_LIFETIME_S = 30.0
+MAX_NONCE_TOKENS = 128  # Bounds the sizes of a stamp and a `Hello`.
 
 
 def check_local_directories(cluster: ClusterConfig, disks: Mapping[str, Disk]) -> None:
@@ -87,7 +98,8 @@ class DirectoryConfirmation:
         if not await self.read_nonces():
             return ()
         replies = await self._poll_nodes()
-        tokens = self._choose_tokens(self._select_matching(replies))
+        matching = self._select_matching(replies)
+        tokens = self._choose_tokens(matching, _select_nonce_tokens(replies[node] for node in matching))
         nodes_with_tokens = (node for node, reply in replies.items() if reply.stamp.cluster_tokens)
         if not tokens and is_ledger_quorum(self._cluster, nodes_with_tokens):
             raise NodeRefusedError(_describe_foreign_directory(self._get_stamp().node))
@@ -100,11 +112,13 @@ class DirectoryConfirmation:
     def _select_matching(self, replies: Mapping[str, LedgerNonces]) -> dict[str, Stamp]:
         return {node: reply.stamp for node, reply in replies.items() if reply.nonces & self._nonces}
 
-    def _choose_tokens(self, stamps: Mapping[str, Stamp]) -> tuple[str, ...]:
+    def _choose_tokens(
+        self, stamps: Mapping[str, Stamp], nonce_tokens: Iterable[str] = ()
+    ) -> tuple[str, ...]:
         tokens = {token for stamp in stamps.values() for token in stamp.cluster_tokens}
         node_tokens = {node: stamp.node_token for node, stamp in stamps.items() if stamp.node_token}
         if not tokens and is_ledger_quorum(self._cluster, node_tokens):
-            tokens = set(node_tokens.values())
+            tokens = {*node_tokens.values(), *nonce_tokens}
         return tuple(sorted(tokens))
 
     async def _poll_nodes(self) -> dict[str, LedgerNonces]:
@@ -135,6 +149,13 @@ class DirectoryConfirmation:
             return None
 
 
+def _select_nonce_tokens(replies: Iterable[LedgerNonces]) -> list[str]:
+    """Return the lowest replicated nonces, so that similar logs give intersecting selections."""
+    counts = Counter(nonce for reply in replies for nonce in reply.nonces)
+    nonces = sorted(nonce for nonce, count in counts.items() if count > 1)
+    return [f"{NONCE_TOKEN_PREFIX}{nonce:x}" for nonce in nonces[:MAX_NONCE_TOKENS]]
+
+
 def _read_ledger_nonces(disk: Disk) -> frozenset[int]:
     saved_nonces = map(int, filter(bytes.isdigit, (read_file(disk, NONCES_FILE) or b"").split()))
     return read_logged_nonces(GroupDirectory(disk, LEDGER_DIRECTORY)).union(saved_nonces)
@@ -143,5 +164,5 @@ def _read_ledger_nonces(disk: Disk) -> frozenset[int]:
 def _describe_foreign_directory(name: str) -> str:
     return (
         f"{name} has a foreign data directory: its ledger has nothing in common with that of a majority at "
-        f"two sites; {EMPTY_DIRECTORY_REMEDY}"
+        f"two sites; {FOREIGN_DIRECTORY_REMEDY}"
     )

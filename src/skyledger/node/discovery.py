@@ -27,6 +27,10 @@ class ForeignClusterError(SkyledgerError):
     """The cluster that runs at the cluster file's addresses is not the one that this process belongs to."""
 
 
+class TokenConflictError(ForeignClusterError):
+    """The running cluster has this process's id and other `cluster_tokens`, possibly after a restore."""
+
+
 def is_ledger_quorum(cluster: ClusterConfig, nodes: Iterable[str]) -> bool:
     membership = Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.sites})
     return membership.has_quorum(dict.fromkeys(nodes, Status.VOTER))
@@ -53,10 +57,12 @@ class Discovery:
         tokens_by_node = {
             node: report.stamp.cluster_tokens
             for node, report in self.reports.items()
-            if report.stamp.cluster_id == cluster_id
+            if report.stamp.cluster_id == cluster_id and report.stamp.cluster_tokens
         }
         for tokens in tokens_by_node.values():
-            matching_nodes = (node for node, other in tokens_by_node.items() if set(tokens) & set(other))
+            matching_nodes = (
+                node for node, other in tokens_by_node.items() if not are_tokens_conflicting(tokens, other)
+            )
             if is_ledger_quorum(self._cluster, matching_nodes):
                 return tokens
         return ()
@@ -109,9 +115,9 @@ async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
             raise ForeignClusterError(
                 f"this process belongs to cluster {own_id}, but the running cluster has the id {cluster_id}"
             )
-    own_tokens = network.validator.hello.cluster_tokens
-    if are_tokens_conflicting(own_tokens, discovery.find_quorum_tokens(own_id)):
-        raise ForeignClusterError(
+    hello, quorum_tokens = network.validator.hello, discovery.find_quorum_tokens(own_id)
+    if are_tokens_conflicting(hello.cluster_tokens, quorum_tokens, has_store=hello.is_store):
+        raise TokenConflictError(
             f"this process and the running cluster both derived the id {own_id}, but in different upgrades"
         )
 

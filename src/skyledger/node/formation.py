@@ -25,6 +25,7 @@ from skyledger.node.confirmation import DirectoryConfirmation, is_confirmed, rec
 from skyledger.node.discovery import (
     Discovery,
     ForeignClusterError,
+    TokenConflictError,
     check_cluster_id,
     fetch_quorum_tokens,
     watch_cluster_id,
@@ -105,9 +106,19 @@ class Formation:
                 start_task(self._maintain_stamp())
                 yield
         except ForeignClusterError as error:
-            raise NodeRefusedError(
-                f"{self._node.name} has a foreign data directory: {error}; {stamps.EMPTY_DIRECTORY_REMEDY}"
-            ) from error
+            name, remedy = self._node.name, stamps.FOREIGN_DIRECTORY_REMEDY
+            if isinstance(error, TokenConflictError) and self._node.role == Role.STORE:
+                remedy += (
+                    ". If the registry nodes were restored from this cluster's own backup, keep the files: "
+                    f"stop this machine's nodes, remove only {name}/{stamps.STAMP_FILE} and "
+                    f"{name}.upgraded, and run `skyledger cluster upgrade`"
+                )
+            elif isinstance(error, TokenConflictError):
+                remedy += (
+                    ". If two sites were restored from this cluster's own backup, their ledger has diverged "
+                    "from this one: keep a copy of the directory, and restore it from the same backup"
+                )
+            raise NodeRefusedError(f"{name} has a foreign data directory: {error}; {remedy}") from error
 
     async def _prepare_disk(self) -> None:
         """Return when the disk has a stamp, and its earlier state, the seed or nothing else."""
@@ -218,7 +229,7 @@ class Formation:
             return (
                 f"the operator: this data directory is empty, but cluster {cluster_id} has data on "
                 f"{', '.join(started)}. Mount or restore the registry nodes' directories and restart them, "
-                "or empty the stores' directories to form a new cluster"
+                "or move the stores' directories away to form a new cluster"
             )
         if self._is_seed_used and 2 * len(discovery.reports) <= len(stores):
             silent_stores = ", ".join(store for store in stores if store not in discovery.reports)
@@ -262,7 +273,11 @@ class Formation:
             validator = self._network.validator
             validator.update_hello(cluster_id=stamp.cluster_id, site_incarnation=stamp.site_incarnation)
             if stamp.cluster_tokens:
-                validator.update_hello(cluster_tokens=stamp.cluster_tokens, ledger_nonces=frozenset())
+                validator.update_hello(
+                    cluster_tokens=stamp.cluster_tokens,
+                    ledger_nonces=frozenset(),
+                    is_store=self._node.role == Role.STORE,
+                )
 
     async def _wait_for_registries(self, ready_nodes: list[str]) -> None:
         awaited_nodes = (node for node in self._registries if node not in ready_nodes)

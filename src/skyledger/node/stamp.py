@@ -23,6 +23,10 @@ FORMAT_VERSION = 1
 COPY_COUNT = 4  # Peers cannot repair a stamp, since only it shows that they are the right peers.
 MAX_FILE_BYTES = 64 << 10
 EMPTY_DIRECTORY_REMEDY = "to join the running cluster, move the directory away and start with an empty one"
+FOREIGN_DIRECTORY_REMEDY = (
+    "check first that the running registry nodes have the correct directories. Do not delete this directory, "
+    f"which may hold the only copy of its data. If it is another cluster's, {EMPTY_DIRECTORY_REMEDY}"
+)
 
 _LINE = re.compile(rb"skyledger-stamp ([0-9a-f]{8}) ((\d+) ([ -~]+))")
 _ENTRIES_WITHOUT_DATA = (LOCK_FILE, TEMPORARY_FILE, "lost+found")
