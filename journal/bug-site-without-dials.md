@@ -30,3 +30,6 @@ The same tester had a site fenced because only its leader dropped large inbound 
 
 **Second regression.** That tester also had a working site fenced by delaying each of its registry's fsyncs by 1.5 s. Its copy of the ledger never caught up within the 2 s
 of one read, so its age grew without bound. A read now counts whenever the copy reaches it, which makes the age the real lag (`tests/registry/test_ledger_link.py`).
+
+**Third regression.** A tester (a model) of the stores cut the links of 7 consecutive stores of 14. The probes went through them in turn, so a working site counted as isolated.
+The leader now asks the store that last had a route, and after a failure all of them (`tests/registry/test_store_route_monitor.py`).

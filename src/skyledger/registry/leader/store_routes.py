@@ -3,15 +3,17 @@
 import itertools
 import math
 from collections.abc import Iterator
+from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.protocol.leadership import PROBE_STORES, StoreProbe
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.fence_timer import FenceTimer
-from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.system.clock import get_time
+from skyledger.system.concurrency import gather_results
 
 PROBE_INTERVAL_S = 5.0
 CALL_TIMEOUT_S = 12.0  # A store may run two probes in turn.
@@ -25,10 +27,10 @@ class StoreRouteMonitor:
         self._context = context
         self._link = link
         self._peers = peers
-        self._stores = {
-            site: itertools.cycle(context.cluster.list_nodes(site, Role.STORE))
-            for site in context.cluster.sites
-        }
+        self._sources = context.cluster.list_nodes(context.site, Role.STORE)
+        self._targets = [
+            itertools.cycle(context.cluster.list_nodes(site, Role.STORE)) for site in context.other_sites
+        ]
         self._timer = FenceTimer(0.0)
         self._lacks_route = False  # According to the latest probe with a result.
         self._succeeded_at = -math.inf
@@ -48,20 +50,26 @@ class StoreRouteMonitor:
         return self._timer.silent_s > ISOLATION_TIMEOUT_S
 
     async def _probe_next_store(self) -> float:
-        campaign, sites = self._context.machine.latest_campaign, self._context.other_sites
+        """Ask the store that last had a route. The site lacks one only if all its stores do."""
+        campaign = self._context.machine.latest_campaign
         is_running = campaign is not None and not (campaign.ledger.is_complete or campaign.ledger.is_closed)
         if is_running or self._lacks_route:
-            targets = {next(self._stores[site]) for site in sites for _ in range(TARGETS_PER_SITE)}
-            probe = StoreProbe(next(self._stores[self._context.site]), sorted(targets))
-            has_route = await self._context.network.call(
-                probe.source, PROBE_STORES, probe, timeout_s=CALL_TIMEOUT_S
-            )
-            if has_route is not None:
-                self._lacks_route = not has_route
-            if has_route:
-                self._succeeded_at = get_time()
+            first, *others = self._sources
+            results = [await self._probe_from_store(first)]
+            if not results[0]:
+                results += await gather_results(map(self._probe_from_store, others))
+            if True in results:
+                self._sources.insert(0, self._sources.pop(results.index(True)))
+                self._lacks_route, self._succeeded_at = False, get_time()
                 self._timer.record_report(0.0)
+            elif False in results:
+                self._lacks_route = True
         return PROBE_INTERVAL_S
+
+    async def _probe_from_store(self, store: str) -> bool | None:
+        targets = {next(cycle) for cycle in self._targets for _ in range(TARGETS_PER_SITE)}
+        call = partial(self._context.network.call, timeout_s=CALL_TIMEOUT_S)
+        return await attempt_step(call, store, PROBE_STORES, StoreProbe(store, sorted(targets)))
 
     def _advance_timer(self) -> None:
         """The fault is this site's only while the other sites' stores reach each other."""
