@@ -195,11 +195,13 @@ async def test_large_write_is_confirmed_although_each_read_is_slow(cluster) -> N
         assert await network.call(STORES[0], CONFIRM_WRITE, [file for file, _ in items], timeout_s=5)
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_worker_writes_a_file_again_if_its_confirmation_stays_throttled(cluster) -> None:
     await check_repeated_write(cluster, ThrottledError(errno.EBUSY, "SlowDown"), 60)
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_worker_writes_a_file_again_if_its_confirmation_keeps_failing(cluster) -> None:
     await check_repeated_write(cluster, OSError(errno.EIO, "InternalError"), 200)
