@@ -13,3 +13,5 @@ Found by an independent tester (a model) of the pages, in Chromium on real expor
 | Forms after Back, radius 0, equal file names, float32 digits, overlapping labels | One each | See the tests |
 
 Test: `tests/release/test_page_contents.py`. Cost: a release's page reads one leaf, and it and a search near a gap may load the plan.
+
+A tester (a model) of these fixes found that a patch whose images were all excluded still looked empty. The search page now names it too (`tests/release/test_sky_gaps.py`).

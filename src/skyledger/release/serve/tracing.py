@@ -85,9 +85,12 @@ class ObjectTracer:
 
 
 def _read_reasons(manifest: bytes, patches: IntArray) -> dict[int, str]:
-    rows = Manifest(manifest).read_columns(["patch", "exclusion_reason"]).drop_null().to_pylist()
+    """Every patch of a plan has an image, and `input_count` omits the excluded ones."""
+    rows = Manifest(manifest).read_columns(["patch", "exclusion_reason", "input_count"]).to_pylist()
     return {
-        row["patch"]: redact_credentials(row["exclusion_reason"]) for row in rows if row["patch"] in patches
+        row["patch"]: redact_credentials(row["exclusion_reason"] or "all its images are excluded")
+        for row in rows
+        if (row["exclusion_reason"] is not None or row["input_count"] == 0) and row["patch"] in patches
     }
 
 
