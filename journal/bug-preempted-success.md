@@ -18,11 +18,16 @@ A signal that reaches only a subprocess is visible to its parent alone, which mu
 
 **Cost.** A command that survives the signal and finishes correctly runs again too.
 
-**Regression, fixed.** An independent tester (a model) showed that a script's `trap "kill 0" EXIT` signals the function that runs it, so its jobs never finished.
-Python's handlers do not learn the sender. If the signal reached the function but not its supervisor, the worker now waits 1 s for a drain, and runs the job again.
-A signal that recurs is the job's own, and that stage's results then count unless the supervisor or the worker is signalled too.
-Tests: `test_function_whose_script_signals_its_process_group_succeeds` and `test_signal_to_a_function_and_its_subprocess_discards_that_run`.
-Such a stage costs one rerun for each slot, and 1 s and a new child for each job.
+**A script's `kill 0`.** An independent tester (a model) showed that `trap "kill 0" EXIT` signals the function that runs the script, so its jobs never finished.
+The first remedy took a signal that recurred for the job's own. A review of the changed tests showed that it accepted a partial output after two such signals,
+and from then on after one. That guess is removed: if SIGTERM reaches a function with subprocesses but not its supervisor, no result counts. The job runs once more,
+and if the signal recurs, the attempt fails with the remedy, a separate session for the script.
+Tests: `test_partial_output_does_not_count_if_a_function_is_terminated_in_two_runs`, `test_only_the_job_that_signals_its_function_fails` and
+`test_function_whose_script_signals_a_separate_process_group_succeeds`. The cost is that such a pipeline, which 8131c54 ran, needs that change.
+
+**Failed attempt: identifying the sender.** Python's handlers get no `si_pid`, and a function cannot block SIGTERM, because its subprocesses would inherit the mask.
+A prototype put a process with `sigwaitinfo` in the function's group. When an outside process terminated the function and its script, the script's trap ran `kill 0`,
+and the prototype saw the job as the sender in 48 of 50 runs, so it would accept the partial output. In 5 of 300 correct runs the sender had already been reaped.
 
 **Open: a signal that reaches only a subprocess** (`tests/known_bugs/test_pipelines.py`). Linux reports a process's end only to its parent, which here ignores it, and to a tracer.
 A prototype ran four jobs under a tracer that recorded each SIGTERM:
@@ -35,7 +40,3 @@ A prototype ran four jobs under a tracer that recorded each SIGTERM:
 
 So no observer can tell the test's case from correct jobs, and discarding on any such death would stall those. A tracer could recognize a sender outside the job,
 but Linux ignores setuid under it, which breaks container runtimes, and a job could not use a debugger. The job must check its subprocesses' exit codes.
-
-**Open: a signal that recurs.** A review of the changed tests found that the regression's fix accepts a partial output if SIGTERM reaches a function and its subprocess,
-but not the supervisor or the worker, in two successive runs. From then on that worker accepts the stage's results after a single such signal.
-The function cannot tell this from `kill 0`. `test_partial_output_does_not_count_if_a_function_is_terminated_in_two_runs` is the expected failure.

@@ -19,7 +19,7 @@ A model that wrote none of these changes decided whether each old test was wrong
 | 3cf1c37, a shortage across a failover | Wrong, replacement too weak | A stopped node is rightly a problem. All other problems must again end before the killed leaders restart |
 | 01e4e19, the dashboard's `idle` snapshot | Right | Waiting until no problem remains could hide false problems of a new cluster, such as the one that 3cf1c37 fixed. Restored |
 | 01e4e19, its other snapshots and the page | Wrong | No promise makes a link `down` in the instant in which a site is stale. The waits have a timeout, and the page's assertions are stricter. Kept |
-| 3a0cc18, a signalled subprocess | Right | Its partial output counts again if the signal recurs. The case is restored as an expected failure ([3.4](bug-preempted-success.md)) |
+| 3a0cc18, a signalled subprocess | Right | Its partial output counts again if the signal recurs. The case is a regular test again ([3.4](bug-preempted-success.md)) |
 | 199d82f, a background writer | Wrong | Its `sleep` never wrote, so the output was whole. The new process does write, and the limits are the same. Kept |
 | d441c82, a named `RangeIndex` | Wrong | Its file cannot be told from a sorted one with wrong ids. The refusal is tested, and the changelog has the upgrade step. Kept |
 

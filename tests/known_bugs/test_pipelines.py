@@ -22,17 +22,6 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(instal
 
 
 @pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="3.4: a repeated SIGTERM counts as the job's own"
-)
-def test_partial_output_does_not_count_if_a_function_is_terminated_in_two_runs(install_function):
-    body = """
-        os.system(f"exec > image; printf 'first half,'; kill {os.getpid()} $$; printf 'second half'")
-        return {"image": pathlib.Path("image"), "mask": b""}"""
-    run_jobs(site := install_function(body), 1)
-    assert read_reported_packs(site) == b""
-
-
-@pytest.mark.xfail(
     raises=AssertionError, strict=True, reason="3.6: code_digest omits a script that an outside file names"
 )
 def test_changed_script_whose_name_comes_from_an_outside_file_gives_no_result(

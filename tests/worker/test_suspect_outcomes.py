@@ -9,7 +9,7 @@ import pytest
 
 from skyledger.worker.failures import InfrastructureError
 from skyledger.worker.processes.space import check_free_space
-from tests.worker.site import IMAGE_BLOCK
+from tests.worker.site import IMAGE_BLOCK, list_detectors
 from tests.worker.test_isolation import assert_jobs_succeed, build_command_keys, run_jobs
 
 # In the child only, the disk is full for as long as the job's file exists.
@@ -104,14 +104,41 @@ def test_signal_to_a_function_and_its_subprocess_discards_that_run(install_funct
 
 @pytest.mark.slow
 @pytest.mark.parametrize("definition", ["def", "async def"])
-def test_function_whose_script_signals_its_process_group_succeeds(
-    install_function, tmp_path_factory, definition
+@pytest.mark.parametrize("targets", ["{os.getpid()} $$", "0"])
+def test_partial_output_does_not_count_if_a_function_is_terminated_in_two_runs(
+    install_function, definition, targets
+):
+    body = f"""
+        os.system(f"exec > image; printf 'first half,'; kill {targets}; printf 'second half'")
+        return {{"image": pathlib.Path("image"), "mask": b""}}"""
+    run_jobs(site := install_function(body, definition), 1)
+    assert not any(completion.packs for completion in site.completions) and not site.list_done_jobs()
+    assert "start_new_session=True" in site.get_failure_messages()[0]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("definition", ["def", "async def"])
+def test_only_the_job_that_signals_its_function_fails(install_function, definition):
+    body = "os.system('kill 0' if job.detector == 1 else 'true')"
+    run_jobs(site := install_function(body, definition), 4, slot_count=4)
+    failed = [job for job, detector in enumerate(list_detectors(site)[:4]) if detector == 1]
+    assert failed and sorted(site.get_failure_messages()) == failed
+    assert site.list_done_jobs() == [job for job in range(4) if job not in failed]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("definition", ["def", "async def"])
+@pytest.mark.parametrize(
+    "call", ["['bash', '-c', script], start_new_session=True", "['setsid', '-w', 'bash', '-c', script]"]
+)
+def test_function_whose_script_signals_a_separate_process_group_succeeds(
+    install_function, tmp_path_factory, definition, call
 ):
     log_path = tmp_path_factory.mktemp("logs") / "runs"
     script = f"trap exit TERM; trap 'kill 0' EXIT; sleep 60 & echo run >> {log_path}"
-    site = install_function(f"subprocess.run(['bash', '-c', {script!r}], check=True)", definition)
+    site = install_function(f"script = {script!r}; subprocess.run({call}, check=True)", definition)
     run_jobs(site, 3, slot_count=1)
-    assert site.list_done_jobs() == [0, 1, 2] and len(log_path.read_text().split()) == 4
+    assert site.list_done_jobs() == [0, 1, 2] and len(log_path.read_text().split()) == 3
 
 
 @pytest.mark.slow

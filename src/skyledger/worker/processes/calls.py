@@ -7,17 +7,13 @@ import numpy as np
 from skyledger.plan.arrays import IntArray
 from skyledger.system.concurrency import gather_results
 from skyledger.worker.calls import JobGroup, ResultsCallback
-from skyledger.worker.failures import InfrastructureError, ProcessError
+from skyledger.worker.failures import ProcessError
 from skyledger.worker.processes.checks import SIGNAL_GRACE_S, IsolatedCall
 from skyledger.worker.processes.functions import FunctionProcess, ProcessContext
 from skyledger.worker.processes.pool import FunctionPool
 from skyledger.worker.processes.replies import Reply
-from skyledger.worker.processes.workspace import TERMINATION_MESSAGE, SharedWorkspaceError
+from skyledger.worker.processes.workspace import SharedWorkspaceError, SignalledFunctionError
 from skyledger.worker.results import Results
-
-
-class _SignalledCallError(InfrastructureError):
-    """The call's pending jobs run again, to learn whether they send the signal themselves."""
 
 
 class ChildCall(IsolatedCall):
@@ -37,24 +33,20 @@ class ChildCall(IsolatedCall):
     async def _check_reply(self, reply: Reply) -> None:
         if reply.error:
             raise reply.error
-        if reply.is_signal_suspected:
-            await self._check_signal()
         self._context.space_monitor.check_interval(self._interval_start)
         errors = reply.results.failures | reply.results.exclusions if reply.results else {}
         await self._check_failure("\n".join(dict.fromkeys(errors.values())))
 
-    async def _check_signal(self) -> None:
-        """SIGTERM has reached the function's process but not its supervisor, and the sender is unknown.
-
-        A batch system goes on to signal the worker. A job's own signal, as from `kill 0`, recurs in a rerun.
-        """
+    async def _repeat_call(
+        self, rows: IntArray, process: FunctionProcess, error: SignalledFunctionError
+    ) -> list[IntArray]:
+        """A single signal uses no attempt. One that recurs, as from `kill 0`, counts as a crash."""
         await asyncio.sleep(SIGNAL_GRACE_S)
-        if self._context.is_draining.is_set():
-            raise InfrastructureError(TERMINATION_MESSAGE)
-        stage = self.group.pipeline.spec.version, self.group.batch.stage_name
-        if not self._is_repeated and stage not in self._pool.signalling_stages:
-            raise _SignalledCallError
-        self._pool.signalling_stages.add(stage)
+        if self._is_repeated or not len(rows):
+            return await self._isolate_crash(rows, process, error)
+        await self._check_failure(error)
+        self._is_repeated = True
+        return await self._run_rows(rows, self._pool.get_process(self.group))
 
     async def _run_rows(self, rows: IntArray, process: FunctionProcess) -> list[IntArray]:
         def emit_results(results: Results) -> None:
@@ -65,9 +57,8 @@ class ChildCall(IsolatedCall):
         try:
             batch = self.group.batch.select_jobs(indexes)
             unfinished = await process.run_call(batch, self._check_reply, emit_results)
-        except _SignalledCallError:
-            self._is_repeated = True
-            return await self._run_rows(rows[self._is_pending[rows]], self._pool.get_process(self.group))
+        except SignalledFunctionError as error:
+            return await self._repeat_call(rows[self._is_pending[rows]], process, error)
         except SharedWorkspaceError:
             self._pool.stop_sharing(process.key)
             pending = indexes[self._is_pending[rows]]

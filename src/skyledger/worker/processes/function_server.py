@@ -36,7 +36,13 @@ from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
-from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
+from skyledger.worker.processes.workspace import (
+    SIGNALLED_FUNCTION_MESSAGE,
+    SharedWorkspaceError,
+    SignalledFunctionError,
+    Workspace,
+    read_process_settings,
+)
 from skyledger.worker.results import Results
 
 # The interval limits the work that concurrent calls lose by sharing a directory.
@@ -159,8 +165,6 @@ class _Server(JobHooks):
 
     async def _run_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
         def add_reply(reply: Reply) -> None:
-            if self._workspace.is_signal_suspected:
-                reply = reply._replace(is_signal_suspected=True)
             if meter:
                 self._send_replies([reply], meter.resident_bytes)
             else:
@@ -223,4 +227,7 @@ class _Server(JobHooks):
 
     def _send_replies(self, replies: list[Reply], resident_bytes: int = 0) -> None:
         self._check_shared_workspace()
-        self._channel.send_message(ReplyBatch(replies, resident_bytes, self._workspace.is_reusable))
+        if self._workspace.is_signal_suspected:
+            self._channel.send_message(SignalledFunctionError(SIGNALLED_FUNCTION_MESSAGE))
+        else:
+            self._channel.send_message(ReplyBatch(replies, resident_bytes, self._workspace.is_reusable))

@@ -19,7 +19,6 @@ class FunctionPool:
         self._unshared_limit = asyncio.Semaphore(max_unshared_calls)
         self._shares_processes = shares_processes
         self._unshared_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
-        self.signalling_stages: set[tuple[str, str]] = set()  # Those whose jobs signal their own processes.
         self._context = context
         self._idle_timers: defaultdict[ProcessKey, dict[FunctionProcess, asyncio.TimerHandle]]
         self._idle_timers = defaultdict(dict)

@@ -23,7 +23,6 @@ class Reply(NamedTuple):
     results: Results | None
     unfinished: list[IntArray] | None = None  # The result of `SlotCall.run`. None if more replies follow.
     error: InfrastructureError | None = None
-    is_signal_suspected: bool = False  # The value in the child's `Workspace`.
 
 
 class ReplyBatcher:

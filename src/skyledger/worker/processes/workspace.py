@@ -10,19 +10,26 @@ import sys
 import threading
 import time
 
-from skyledger.worker.failures import InfrastructureError
+from skyledger.worker.failures import InfrastructureError, ProcessError
 from skyledger.worker.processes.space import check_free_space
 from skyledger.worker.processes.supervisor import SignalFlag, adopt_orphans, has_children
 
 # An executor's thread sets its result shortly before it becomes idle.
 THREAD_CHECK_COUNT = 20
 THREAD_CHECK_INTERVAL_S = 0.0002
-TERMINATION_MESSAGE = "a termination signal reached the processes of a job"
+SIGNALLED_FUNCTION_MESSAGE = (
+    "SIGTERM reached the function's process, so its subprocesses' output may be partial; if a script "
+    "runs `kill 0`, start it with start_new_session=True or `setsid -w`"
+)
 _EXECUTOR_LOOP = concurrent.futures.thread._worker.__code__
 
 
 class SharedWorkspaceError(Exception):
     """A function used its directory or started a process, so its calls cannot share one child."""
+
+
+class SignalledFunctionError(ProcessError):
+    """SIGTERM reached a function with subprocesses, but not its supervisor. The sender is unknown."""
 
 
 def read_process_settings() -> list[object]:
@@ -59,8 +66,7 @@ class Workspace:
         self._reset_at_ns = 0  # The directory's change time after `_reset_times`.
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)  # Before the current job.
         self._has_signal = False
-        # Whether SIGTERM reached this process, and so perhaps a subprocess of a job. See `ChildCall`.
-        self.is_signal_suspected = False
+        self.is_signal_suspected = False  # Whether a `SignalledFunctionError` must replace all replies.
         self.is_reusable = True
 
     def start_calls(self) -> None:
@@ -96,9 +102,10 @@ class Workspace:
         if (SignalFlag.is_set() or self._has_signal) and (
             has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
         ):
-            self.is_reusable, self.is_signal_suspected = False, True
+            self.is_reusable = False
             if SignalFlag.is_set():
-                raise InfrastructureError(TERMINATION_MESSAGE)
+                raise InfrastructureError("a termination signal reached the processes of a job")
+            self.is_signal_suspected = True
         if not self._is_directory_unused():
             check_free_space(self._worker_tmpdir)
 
