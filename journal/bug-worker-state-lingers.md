@@ -11,8 +11,9 @@ Found by independent testers (models) of workers and of the fleet.
 
 **Cost.** One more reply for each move.
 
-**Open: a killed worker keeps its jobs** (`tests/known_bugs/fleet/killed_worker_keeps_jobs.py`). A front end sees a closed connection only through a cancelled call,
-and a worker has none open just after a lease. The transport would have to report the close itself. No attempt was made, because worse bugs came first.
+**A killed worker kept its jobs for minutes.** A front end saw a closed connection only through a cancelled call, and a worker has none open just after a lease.
+The connection now reports the peer's close itself (`tests/net/test_disconnection.py`). An eviction by the front end, the close of an earlier connection,
+and that of a worker that is already late do not count. It costs one callback for each connection, and no message.
 
 **Partly fixed: a killed supervisor leaves programs running** (`tests/known_bugs/known/h14_killed_supervisor_leaves_processes.py`). No process remains to kill them, so the supervisor now holds a pipe
 whose closing makes the kernel send SIGKILL to the job's process group (`tests/worker/test_isolation.py`). It costs two descriptors.

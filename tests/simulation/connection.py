@@ -7,6 +7,7 @@ from functools import partial
 from itertools import chain, pairwise, starmap
 from typing import TYPE_CHECKING
 
+from skyledger.net.disconnection import DisconnectionNotifier
 from skyledger.net.dispatch import ServerCall
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.system.clock import get_time
@@ -29,6 +30,7 @@ class Connection:
         self.is_closed = False
         self.pending_calls: dict[asyncio.Future[bytes | RpcError], None] = {}
         self.server_calls: dict[asyncio.Future, ServerCall] = {}  # By the client's future.
+        self.notifier = DisconnectionNotifier()
         self._fabric = fabric
         self._sites = (client.identity.site, fabric.cluster.nodes[target].site)
         self._relay_sites = [site for site in fabric.cluster.sites if is_detour and site not in self._sites]
@@ -86,6 +88,7 @@ class Connection:
         for stream in self._streams:
             stream.is_closed = True
         if self._find_route(REQUEST):  # Otherwise the server does not learn of the close.
+            self.notifier.notify_handler()
             for call in self.server_calls.values():
                 call.cancel()
         for future in self.pending_calls:

@@ -189,9 +189,10 @@ class SimulatedNetwork(Endpoint):
                 handler(caller, request)
             else:
                 entry = (method, functools.partial(self._run_handler, handler, event))
-                connection.server_calls[future] = dispatcher.start_call(
-                    entry, caller, payload, timeout_s, respond
-                )
+                call = dispatcher.start_call(entry, caller, payload, timeout_s, respond)
+                connection.server_calls[future] = call
+                if method.is_long_poll:
+                    connection.notifier.bind_task(call.task)
         except RpcError as error:
             respond(error)
 

@@ -4,11 +4,13 @@ import asyncio
 import itertools
 import logging
 import math
+from functools import partial
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.frontend.reports import LEADER_TIMEOUT_S, ReportRelay
-from skyledger.frontend.workers import MAX_HOLD_S, WorkerTable
+from skyledger.frontend.workers import MAX_HOLD_S, WorkerRecord, WorkerTable
+from skyledger.net.disconnection import set_disconnection_callback
 from skyledger.net.leader import MAX_RETRY_DELAY_S, RETRY_DELAY_S, LeaderClient
 from skyledger.net.limiter import SMOOTHING_FACTOR
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
@@ -64,6 +66,8 @@ class FrontEnd:
         if (record := self._workers.record_poll(request, get_time())) is None:
             raise RpcError(ErrorCode.UNAVAILABLE, f"poll {request.sequence} of {request.worker} is outdated")
         self._release_call(request.worker)
+        # After a lease the worker has no open call, whose cancellation would show that it has ended.
+        set_disconnection_callback(partial(self._handle_disconnection, record, record.poll_count))
         if self._workers.changed_at:
             self._has_changes.set()
         if record.reply is None and not request.is_final:
@@ -83,6 +87,11 @@ class FrontEnd:
             self._check_leader()
         accepts_results = self._has_stores and self._leader_lost_at is None
         return FrontEndReply(self._workers.hold_s, record.reply, accepts_results)
+
+    def _handle_disconnection(self, record: WorkerRecord, poll_count: int) -> None:
+        """A later poll has used another connection. A silent worker may be cut off, or have moved."""
+        if record.poll_count == poll_count and not record.is_silent:
+            self._workers.record_disconnection(record, get_time())
 
     def _check_leader(self) -> None:
         """Send the caller to another front end, in case only this one is cut off from the registry."""

@@ -18,6 +18,7 @@ class WorkerRecord:
     request: PollRequest
     received_at: float
     deadline: float = 0.0  # The worker's next poll or heartbeat is due at this time.
+    poll_count: int = 0  # Includes heartbeats.
     is_connected: bool = True
     is_silent: bool = False
     reply: PollReply | None = None
@@ -75,6 +76,7 @@ class WorkerTable:
             self.changed_at.setdefault(name, now)
         elif record.is_silent:
             self.changed_at.setdefault(name, now)
+        record.poll_count += 1
         record.is_connected, record.is_silent = not request.is_final, request.is_final
         record.deadline = now + compute_worker_timeout(min(max(request.hold_s, self.hold_s), MAX_HOLD_S))
         return record

@@ -11,6 +11,7 @@ from functools import partial
 from skyledger.config.cluster import Role
 from skyledger.net import liveness
 from skyledger.net.codec import decode_body, encode_body, encode_body_parts, encode_error
+from skyledger.net.disconnection import DisconnectionNotifier
 from skyledger.net.dispatch import Dispatcher, ServerCall
 from skyledger.net.frames import Frame, FrameError, FrameKind, decode_request_name
 from skyledger.net.limited_log import RateLimitedLog
@@ -90,6 +91,7 @@ class InboundConnection(FrameStream):
         super().__init__(server.credentials, server.validator)
         self._server = server
         self._calls: dict[int, ServerCall] = {}  # By call id, until the response.
+        self._notifier = DisconnectionNotifier()
         self._is_reading_paused = False
         self._responded_at = self.active_at = self._loop.time()
 
@@ -98,6 +100,13 @@ class InboundConnection(FrameStream):
         self._server.connections.add(self)
         self._server.handshakes[self] = get_time()
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._check_handshake)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if (
+            self.close_reason is None
+        ):  # A close by this server, such as an eviction, says nothing of the peer.
+            self._notifier.notify_handler()
+        super().connection_lost(exc)
 
     @property
     def is_idle_worker(self) -> bool:
@@ -168,9 +177,10 @@ class InboundConnection(FrameStream):
                 dispatcher.get_queue(entry[0], caller).grant_credit(max(decode_body(frame.body, int), 0))
                 respond(None)
             else:
-                self._calls[frame.call_id] = dispatcher.start_call(
-                    entry, caller, frame.body, timeout_s, respond
-                )
+                call = dispatcher.start_call(entry, caller, frame.body, timeout_s, respond)
+                self._calls[frame.call_id] = call
+                if call.method.is_long_poll:
+                    self._notifier.bind_task(call.task)
         except RpcError as error:
             respond(error)
 
