@@ -39,5 +39,4 @@ Two cheaper designs were later run on the bug's script, with real processes, and
 
 Patch jobs that were done with a catalog schema that did not become the campaign's also still run again.
 
-A drained site whose workers have all exited has the same cause and timeout: its partly done blocks move whole. A review of the manual found this,
-and `test_drain_without_workers_revokes_no_done_job` is its expected failure. Keeping those blocks would stop an unattended campaign, as above.
+A drained site without workers had the same cause, and now [keeps its partly done blocks](bug-drain-without-workers.md).

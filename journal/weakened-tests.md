@@ -28,5 +28,5 @@ A model that wrote none of these changes decided whether each old test was wrong
 | Exception | Verdict |
 | --- | --- |
 | R15 assumes enough CPU time | Removed. The stores' collapse is the open bug 2.18. A batch of polls now runs inside a `BusyMarker`, and a simulated leader 400 times slower was not deposed; that was not repeated on real processes |
-| A drain needs a worker | Removed. The revocation is a case of the open bug [1.17](bug-move-for-size-revokes-done-jobs.md), and now has an expected failure |
+| A drain needs a worker | Removed. The revocation is [fixed](bug-drain-without-workers.md) |
 | A refused `submit --supersede` pauses | Kept. The pause is documented, and saves done jobs. Exit code 2 follows only an acknowledged restoration of the campaign's state; otherwise the code is 1 |

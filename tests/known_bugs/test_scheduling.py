@@ -1,13 +1,11 @@
-"""Open bugs of rebalancing and draining."""
+"""Open bugs of rebalancing."""
 
 import asyncio
 
 import numpy as np
 import pytest
 from skyledger.config.campaign import Policy
-from skyledger.config.cluster import Role
 from skyledger.plan.builder import assemble_plan
-from skyledger.protocol.control import DrainSite
 from tests.simulation.cluster import run_cluster
 from tests.simulation.scripting import count_done_jobs
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, SKY, WESTHAVEN, Settings
@@ -37,21 +35,3 @@ def test_idle_sites_get_jobs_if_readable_at_is_scattered():
         run_script,
         Settings(worker_count=0, exposure_count=1920, policy=Policy(), pipeline={"job_seconds": 1}),
     )
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="1.17: a block moves only whole, without its done jobs"
-)
-def test_drain_without_workers_revokes_no_done_job():
-    async def run_script(cluster):
-        await cluster.submit_campaign()
-        await cluster.wait_until(lambda: count_done_jobs(cluster, LYRA), "lyra has done a job")
-        await cluster.operators[LYRA].commit_action(None, DrainSite(LYRA))
-        for host in cluster.list_hosts(LYRA, Role.WORKER):
-            host.drain.set()  # The worker reports its running jobs, and exits.
-        await cluster.wait_for_acceptance()
-        start_counts.update(cluster.pipeline.start_counts)
-
-    start_counts = {}
-    run_cluster(run_script, Settings(policy=Policy(fence_after_s=15), pipeline={"job_seconds": 1}))
-    assert set(start_counts.values()) == {1}

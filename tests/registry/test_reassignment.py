@@ -203,6 +203,28 @@ def test_site_without_workers_keeps_its_finished_blocks_until_its_stores_stall_t
     assert list_blocks(site.observe_sites(1202, Capacity())) == [P0, I0, BORDER]
 
 
+def test_drained_site_without_workers_keeps_its_done_jobs_until_a_timeout_after_its_resume():
+    site, capacity = ReassigningSite(), Capacity(can_hand_off=True)
+    site.complete_jobs(I1, [0])
+    site.ledger.commit_action(DrainSite(NORTHMOOR), NORTHMOOR)
+    assert site.observe_sites(0, capacity) is None
+    command = site.observe_sites(201, capacity)
+    assert list_blocks(command) == [P0, P1, I0, BORDER]
+    site.ledger.apply_command(NORTHMOOR, command)
+    assert site.observe_sites(10_000, capacity) is None
+    site.ledger.commit_action(ResumeSite(NORTHMOOR), NORTHMOOR)
+    assert [site.observe_sites(now, capacity) for now in (10_001, 10_200)] == [None, None]
+    assert list_blocks(site.observe_sites(10_201, capacity)) == [I1]
+
+
+def test_drained_site_without_stores_gives_up_its_done_jobs():
+    site = ReassigningSite()
+    site.complete_jobs(I1, [0])
+    site.ledger.commit_action(DrainSite(NORTHMOOR), NORTHMOOR)
+    assert site.observe_sites(0, Capacity()) is None
+    assert list_blocks(site.observe_sites(201, Capacity())) == list(ALL_BLOCKS)
+
+
 def test_stalled_site_gets_time_to_recover_after_an_outage_of_all_sites():
     site = ReassigningSite()
     site.peer_capacity = Capacity()

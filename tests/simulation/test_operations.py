@@ -43,6 +43,36 @@ async def test_a_drain_repeats_no_job_and_frees_the_site(cluster: SimulatedClust
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("remedy", ["worker", "fence"])
+def test_a_drain_without_workers_waits_for_a_worker_or_a_fence(remedy: str) -> None:
+    @simulate_cluster(policy=Policy(fence_after_s=15), pipeline={"job_seconds": 1})
+    async def run_script(cluster: SimulatedCluster) -> None:
+        operator = cluster.operators[LYRA]
+        await cluster.submit_campaign()
+        await cluster.wait_until(lambda: count_done_jobs(cluster, LYRA), "lyra has done a job")
+        await operator.commit_action(None, DrainSite(LYRA))
+        for host in cluster.list_hosts(LYRA, Role.WORKER):
+            host.drain.set()  # The worker reports its running jobs, and exits.
+        await asyncio.sleep(70)  # The stall timeout is 30 s.
+        assert set(cluster.pipeline.start_counts.values()) == {1}
+        status = await cluster.operators[WESTHAVEN].get_status()
+        for texts in (status.problems, status.sites[LYRA].drain_blockers):
+            assert any("worker" in text and "`skyledger site fence lyra`" in text for text in texts)
+        expected_count = 0
+        if remedy == "worker":
+            cluster.add_worker(LYRA, 2)
+        else:
+            expected_count = (await operator.call_leader(PREVIEW_FENCE, FenceSite(LYRA))).lost_job_count
+            assert expected_count
+            await operator.commit_action(None, FenceSite(LYRA))
+        await drain_site(cluster, LYRA)
+        await cluster.finish_campaign()
+        assert sum(count - 1 for count in cluster.pipeline.start_counts.values()) == expected_count
+
+    run_script()
+
+
+@pytest.mark.slow
 @simulate_cluster(
     policy=NO_AUTOMATIC_FENCE,
     pipeline={"job_seconds": 0.3},

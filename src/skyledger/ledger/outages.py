@@ -42,7 +42,8 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
     report, campaign = reports[site].report, ledger.latest_campaign
     if campaign and not campaign.is_closed:
         movable, immovable = split_unaccepted_blocks(campaign, site, sites)
-        if done_job_count := sum(count for _, count in campaign.iterate_done_blocks(report)):
+        done_counts = dict(campaign.iterate_done_blocks(report))
+        if done_job_count := sum(done_counts.values()):
             yield f"{done_job_count:,} done job(s) are not yet accepted"
         if movable:
             yield f"{len(movable):,} block(s) are neither accepted nor given away"
@@ -51,8 +52,12 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
         if done_job_count and (campaign.is_paused or report.capacity.is_paused):
             yield "started blocks cannot finish during a pause"
         has_no_workers = report.capacity.is_known and not report.capacity.worker_count
-        if done_job_count and has_no_workers:
-            yield "started blocks cannot finish without a worker"
+        partial_count = sum(0 < count < campaign.count_jobs([block]) for block, count in done_counts.items())
+        if partial_count and report.capacity.is_known and not report.capacity.slot_count:
+            yield (
+                f"{partial_count:,} started block(s) cannot finish without a worker (start one at {site}, "
+                f"or run `skyledger site fence {site}` to see the cost of revoking their done jobs)"
+            )
         if immovable and not (report.is_quiescent or has_no_workers):
             yield "jobs that only this site can run may still be running"
     if block_count := sum(

@@ -66,6 +66,7 @@ class ReassignmentMachine:
         self._stalled_since: float | None = None
         self._stores_stalled_since: float | None = None  # Set only while `_stalled_since` is.
         self._no_recipient_at = -math.inf  # When no live site could work.
+        self._drained_at = -math.inf  # The latest observation during a drain of this site.
         self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
         self._oversized_since: dict[Resources, float] = {}  # By the demand that no worker fits.
         self._pending_reason = MoveReason.REBALANCE  # Of the latest `PendingReassignment`, unless drained.
@@ -109,6 +110,8 @@ class ReassignmentMachine:
             self._stores_stalled_since = None
         elif self._stores_stalled_since is None:
             self._stores_stalled_since = now
+        if self._site in self._registry.ledger.site_modes.drained:
+            self._drained_at = now
         is_running = report.capacity.is_known and not (is_over or is_paused)
         oversized = scheduler.list_oversized_blocks() if scheduler and is_running else []
         self._oversized_since = {demand: self._oversized_since.get(demand, now) for demand, _ in oversized}
@@ -191,8 +194,11 @@ class ReassignmentMachine:
         if self._stores_stalled_since is not None and now - self._stores_stalled_since > timeout_s:
             return balancer.plan_takeover(self._site)
         movable = find_movable_blocks(campaign.ledger, self._site, balancer.list_recipients(self._site))
-        finished_states = BlockState.DONE, BlockState.SEALED  # These need no worker.
-        blocks = [block for block in movable if campaign.get_block_state(block) not in finished_states]
+        retained_states = {BlockState.DONE, BlockState.SEALED}  # These need no worker.
+        # A drain revokes no done job, and a resumed site gets the whole timeout to start its workers.
+        if now - self._drained_at <= timeout_s:
+            retained_states.add(BlockState.PARTIAL)
+        blocks = [block for block in movable if campaign.get_block_state(block) not in retained_states]
         return balancer.divide_blocks(self._site, blocks)
 
     def _plan_oversized_moves(
