@@ -18,4 +18,4 @@ fails once per file, and blames a block's coordinator for its packs' coordinator
 
 **Cost.** During an outage, up to four probes of 4 KiB per store and site every 2 s (20 s with 1,000 stores). The store is avoided after about 15 s.
 
-**Limit**, from reading. A store that can dial other sites, but cannot be dialled, passes its probes. A file whose copies are all on such stores waits.
+**Limit.** A store that can dial, but [cannot be dialled](bug-stores-that-cannot-be-dialled.md), passes its probes.

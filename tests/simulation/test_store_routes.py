@@ -1,6 +1,7 @@
 """A store that lacks links which the other stores of its site have stops nothing, and `status` names it."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -8,6 +9,7 @@ from skyledger.config.cluster import Role
 from skyledger.protocol.problems import ProblemKind
 from skyledger.registry.leader.store_isolation import StoreIsolation
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.network import Cut
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 
@@ -35,6 +37,21 @@ def test_store_without_links_stops_no_campaign(sites: tuple[str, ...], store: st
         cluster.fabric.heal_all()
         await asyncio.sleep(10)
         assert not await list_link_problems(cluster)
+
+    run_script()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("reachable_store", [f"lyra-store-{index}" for index in range(3)])
+def test_stores_that_other_sites_cannot_dial_stop_no_campaign(reachable_store: str) -> None:
+    @simulate_cluster(pipeline={"job_seconds": 0.1})
+    async def run_script(cluster: SimulatedCluster) -> None:
+        for host, store in itertools.product(cluster.list_hosts(), cluster.list_hosts(LYRA, Role.STORE)):
+            if host.site != LYRA and store.name != reachable_store:
+                cluster.fabric.cut_node_link(host.name, store.name, Cut.DIALS)
+        await cluster.submit_campaign()
+        await cluster.wait_for_acceptance()
+        await cluster.publish_release()
 
     run_script()
 

@@ -19,7 +19,8 @@ from skyledger.net.rpc import FIRST_DETOUR_LANE, ErrorCode, Network, RpcError
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import FetchOptions, LinkCounters, Purpose
 from skyledger.protocol.store import FETCH_RANGES, FIRST_BULK_LANE, PING_STORE, FileRanges, FileState, Piece
-from skyledger.store.peers import CALL_TIMEOUT_S, StorePeers
+from skyledger.store.peers import CALL_TIMEOUT_S, SPARE_CANDIDATE_COUNT, StorePeers
+from skyledger.store.placement import get_file_key
 from skyledger.store.receiver import FileReceiver
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time, wait_for_event
@@ -45,6 +46,7 @@ class InboundLink:
         self._receiver = receiver
         self._budget = budget
         self._peers = peers
+        self._site = site
         self._health = peers.health[site]
         self._scheduler = LinkScheduler(self._health, has_third_site=len(peers.placements) > 2)
         self._downloads: dict[FileRef, tuple[Download, asyncio.Future[bool]]] = {}
@@ -135,9 +137,23 @@ class InboundLink:
             self._health.is_unreachable = True
             self.cancel_downloads(lambda _: True)
 
+    def _needs_relay(self, file: FileRef) -> bool:
+        """Return whether enough of the likely holders of `file` have failed to have all of its copies.
+
+        Their own probes miss a firewall that blocks only incoming connections.
+        """
+        copy_count, outages = self._peers.cluster.get_pack_copies(self._site), self._health.outages
+        if len(outages) < copy_count:
+            return False
+        placement = self._peers.placements[self._site]
+        ranking = placement.rank_stores(get_file_key(file))
+        stores = placement.select_stores(ranking, copy_count + SPARE_CANDIDATE_COUNT)
+        return sum(store in outages for store in stores) >= copy_count
+
     async def _send_request(self, request: Request) -> None:
         ranges = [
-            FileRanges(extent.download.file, [extent.offset], [extent.size]) for extent in request.extents
+            FileRanges(item.download.file, [item.offset], [item.size], self._needs_relay(item.download.file))
+            for item in request.extents
         ]
         timer = asyncio.get_running_loop().call_later(
             self._scheduler.windows[request.is_detour].get_overdue_delay(),

@@ -40,6 +40,7 @@ class FileRanges(Message, frozen=True):
     file: FileRef
     offsets: list[int]
     sizes: list[int]
+    needs_relay: bool = False  # In a fetch: the caller may be unable to reach every store with a copy.
 
 
 class FetchReply(Message, frozen=True):

@@ -2,7 +2,6 @@
 
 import operator
 from contextlib import suppress
-from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.caps import Direction, LinkBudget, create_budgets
@@ -87,22 +86,27 @@ class FileServer:
         received_at = get_time()
         results = await self._read_ranges(caller, requests)
         budget = self._budgets[caller.role][caller.site]
-        if caller.site in self._prober.probed_sites and not self._inventory.is_site_wide:
-            results = await gather_results(map(partial(self._relay_read, budget), requests, results))
+        if not self._inventory.is_site_wide:
+            lacks_routes = caller.site in self._prober.probed_sites
+            indexes = [
+                index
+                for index, request in enumerate(requests)
+                if results[index] == FileState.ABSENT and (lacks_routes or request.needs_relay)
+            ]
+            relayed = await gather_results(self._relay_read(budget, requests[index]) for index in indexes)
+            for index, result in zip(indexes, relayed, strict=True):
+                results[index] = result
         return FetchReply(results, budget.delayed_until > received_at)
 
-    async def _relay_read(
-        self, budget: LinkBudget, request: FileRanges, result: bytes | FileState
-    ) -> bytes | FileState:
+    async def _relay_read(self, budget: LinkBudget, request: FileRanges) -> bytes | FileState:
         """Read an ABSENT file from this site's other stores, which the caller may be unable to reach."""
-        if result == FileState.ABSENT:
-            ranges = [(request.file, *extent) for extent in zip(request.offsets, request.sizes, strict=True)]
-            with suppress(RpcError):
-                data = b"".join(await self._client.read_ranges(ranges))
-                if budget.is_capped:
-                    await budget.acquire_credit(len(data))
-                return data
-        return result
+        ranges = [(request.file, *extent) for extent in zip(request.offsets, request.sizes, strict=True)]
+        with suppress(RpcError):
+            data = b"".join(await self._client.read_ranges(ranges))
+            if budget.is_capped:
+                await budget.acquire_credit(len(data))
+            return data
+        return FileState.ABSENT
 
     async def _read_ranges(self, caller: Identity, requests: list[FileRanges]) -> list[bytes | FileState]:
         validate_files([request.file for request in requests])
