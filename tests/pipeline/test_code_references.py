@@ -152,6 +152,8 @@ def test_digest_covers_exactly_the_code_that_a_stage_can_load(tmp_path, keys, so
         ("gain = 2e5  # From band_r.py", set()),
         ("\0band_r.py", set()),
         ("$PIPELINE/lib/common.sh", COMMON),
+        ("/opt/software/band_r.sh", set()),
+        ("{{root}}/pipeline/lib/common.sh", COMMON),
         ("step = %(root)s/lib/common.sh", COMMON),
         ("$PIPELINE/bin/measure", {"bin/measure", "bin/weights.py"}),
         ('{{"title": "run # 2", "step": "band_r.sh"}}', {"bin/band_r.sh"}),

@@ -158,6 +158,9 @@ def test_library_beside_the_target_of_a_linked_module_is_exempt(tmp_path, monkey
         ("unused", "Checked with flat.sh", False, None),
         ("path", "/data/stack", True, None),
         ("path", "raw/*", True, None),
+        ("unused", "/opt/telescope/flat.sh", False, None),
+        ("recipe", "{root}/pipeline/steps/flat.sh", True, "steps/flat.sh"),
+        ("recipe", "bias,DIRECTORY/steps/fl*.sh", True, "steps/flat.sh"),
     ],
 )
 def test_row_names_scripts_of_the_named_directories(tmp_path, column, value, is_argument, expected):
@@ -167,4 +170,16 @@ def test_row_names_scripts_of_the_named_directories(tmp_path, column, value, is_
     )
     image = StageSpec(("image",), command=("./calibrate", "{job_file}"), parameters={"directory": "extra"})
     pipeline = load_pipeline(tmp_path, image, StageSpec(("coadd",), command=("./stack",)))
+    value = value.replace("DIRECTORY", str(tmp_path))
     assert pipeline.coverages["image"].find_named_script(column, value, is_argument) == expected
+
+
+def test_rows_are_not_matched_in_data_directories_without_scripts(tmp_path):
+    nights = [f"calib/night{index}" for index in range(3)]
+    files = {f"{night}/zeropoint.txt": "25" for night in nights}
+    files["calib/index.txt"] = "\n".join([*nights, "extra"])
+    write_files(tmp_path, files | {"calibrate": "#!/bin/sh", "extra/steps/dark": "#!/bin/sh"})
+    image = StageSpec(("image",), command=("./calibrate", "{job_file}"), files=("calib",))
+    coverage = load_pipeline(tmp_path, image, StageSpec(("coadd",), command=("true",))).coverages["image"]
+    assert coverage.script_directories == {tmp_path, tmp_path / "extra"}
+    assert coverage.find_named_script("recipe", "steps/dark", True) == "extra/steps/dark"

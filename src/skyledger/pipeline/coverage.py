@@ -12,7 +12,13 @@ from typing import Any
 
 from skyledger.pipeline.environment.programs import read_job_variables
 from skyledger.pipeline.imports import LIBRARY_DIRECTORIES, read_source
-from skyledger.pipeline.scripts import MAX_SCRIPT_BYTES, is_pipeline_script, list_data_words, match_data_word
+from skyledger.pipeline.scripts import (
+    MAX_SCRIPT_BYTES,
+    is_pipeline_script,
+    list_data_words,
+    match_data_word,
+    remove_directory,
+)
 from skyledger.pipeline.versions import InstalledCode, find_script_directories, find_stage_files
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
 from skyledger.system.errors import InputError
@@ -43,10 +49,11 @@ class StageCoverage:
     def find_named_script(self, column: str, text: str, is_argument: bool) -> str | None:
         """Return the uncovered script that `text`, a row's value in an argument or `{job_file}`, names."""
         directories = self.script_directories
+        words = {remove_directory(word, self.directories) for word in list_data_words(text)}
         name = self._find_uncovered_path(
             chain(
                 (str(item / word) for item in directories for word in {text, *_SHELL_DELIMITER.split(text)}),
-                (str(path) for word in list_data_words(text) for path in match_data_word(word, directories)),
+                (str(path) for word in words for path in match_data_word(word, directories)),
             )
         )
         if name is None or is_argument or _PATH_VALUE.fullmatch(text) or self._mentions_column(column):

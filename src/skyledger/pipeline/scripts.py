@@ -7,12 +7,14 @@ import ast
 import glob
 import os
 import re
-from collections.abc import Collection, Iterable, Iterator
-from functools import partial
+from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import cache, partial
+from itertools import islice
 from pathlib import Path
 
 from skyledger.pipeline import imports
 from skyledger.pipeline.generated_scripts import is_shell_script, mask_generated_paths
+from skyledger.system.errors import InputError
 
 MAX_SCRIPT_BYTES = 1 << 20
 _SCRIPT_SUFFIXES = (".py", ".sh", ".bash", ".zsh", ".ksh", ".csh", ".tcsh", ".pl", ".R", ".jl", ".awk")
@@ -36,7 +38,9 @@ _IMPORTED_MODULE = re.compile(r"\b(?:import|from)\s+([\w.]+)")
 # A pattern such as `*_*`, from the text of a message, would match unrelated scripts.
 _SCRIPT_WORD = re.compile(r"[^*]+|.*\.[A-Za-z]+|(?=.*/).*[A-Za-z].*")
 _CHANGES_SEARCH_PATH = re.compile(r"sys\.path|addsitedir|PYTHONPATH|\b(?:cd|pushd)\s")
+_PLACEHOLDER_END = re.compile(r"[]})>%](?=/)")  # The path in `{root}/flat.sh` is not absolute.
 MAX_VARIABLE_DEPTH = 3
+MAX_SCANNED_ENTRY_COUNT = 1000
 
 
 def is_pipeline_script(path: Path, directory: Path) -> bool:
@@ -123,7 +127,8 @@ class ScriptFinder:
         """Add the scripts that `texts` or the settings files `paths` name. Call it after adding the code."""
         unread = {path: _read_settings(path) for path in paths}
         words = set[str]().union(*map(list_data_words, texts))
-        self.named_directories.update(path.parent for path in unread)
+        can_contain_script = cache(_can_contain_script)  # Each word is matched in each named directory.
+        self.named_directories.update(filter(can_contain_script, {path.parent for path in unread}))
         searched: set[Path] = set()
         while self.named_directories != searched:  # An added script may name further directories.
             searched = set(self.named_directories)
@@ -137,19 +142,14 @@ class ScriptFinder:
                 for word in map(self._remove_directory, words)
                 if "*" in word or _SCRIPT_SUFFIX.search(word) or word.lstrip("./").partition("/")[0] in names
             }
-            self.named_directories |= self._list_directories(candidates, self._directory)
+            self.named_directories |= self._list_directories(candidates, self._directory, can_contain_script)
             for word in candidates:
                 for path in match_data_word(word, searched):
                     if is_pipeline_script(path, self._directory):
                         self.add_file(path)
 
     def _remove_directory(self, word: str) -> str:
-        """Make an absolute path under the pipeline's directory relative, also through a link to it."""
-        if word.startswith("/") and Path(word).suffix in ("", *_SCRIPT_SUFFIXES):
-            for parent in Path(word).parents:
-                if os.path.realpath(parent) == self._real_directory:
-                    return str(Path(word).relative_to(parent))
-        return word
+        return remove_directory(word, [self._real_directory])
 
     def _add_words(self, words: set[str], sourced_words: set[str], parent: Path, text: str) -> set[Path]:
         """Return the directories that `text` may add to Python's search path."""
@@ -170,7 +170,9 @@ class ScriptFinder:
             if _is_pipeline_file(path := directory / "__main__.py", self._directory):
                 self.add_file(path)
 
-    def _list_directories(self, words: set[str], parent: Path) -> set[Path]:
+    def _list_directories(
+        self, words: set[str], parent: Path, is_relevant: Callable[[Path], bool] = lambda _: True
+    ) -> set[Path]:
         """A path may be joined from several words, and may start at any ancestor of its script."""
         names = [word for word in words if "*" not in word.lstrip("*/.")]
         directories: set[Path] = set()
@@ -179,7 +181,11 @@ class ScriptFinder:
             directories |= found
             targets = set(map(Path.resolve, directories))  # Links may form a cycle.
             matches = (path for name in names for path in _match_word(name, found))
-            found = {path for path in matches if path.is_dir() and path.resolve() not in targets}
+            found = {
+                path
+                for path in matches
+                if path.is_dir() and path.resolve() not in targets and is_relevant(path)
+            }
         return directories
 
     def _locate_package(self, path: Path) -> tuple[Path, str]:
@@ -205,6 +211,29 @@ class ScriptFinder:
                     self.add_file(path)
 
 
+def remove_directory(word: str, real_directories: Collection[str]) -> str:
+    """Make an absolute path under one of `real_directories` relative, also through a link to it."""
+    if word.startswith("/") and Path(word).suffix in ("", *_SCRIPT_SUFFIXES):
+        for parent in Path(word).parents:
+            if os.path.realpath(parent) in real_directories:
+                return str(Path(word).relative_to(parent))
+    return word
+
+
+def _can_contain_script(directory: Path) -> bool:
+    """A tree with too many entries to scan, or with an unreadable file, counts as containing one."""
+    entries = (
+        Path(parent, name)
+        for parent, directory_names, file_names in os.walk(directory, followlinks=True)
+        for name in directory_names + file_names
+    )
+    paths = list(islice(entries, MAX_SCANNED_ENTRY_COUNT))
+    try:
+        return len(paths) == MAX_SCANNED_ENTRY_COUNT or any(map(is_script, filter(os.path.isfile, paths)))
+    except InputError:
+        return True
+
+
 def _match_word(word: str, directories: Collection[Path]) -> Iterator[Path]:
     """Leading components without a name stand for one of `directories`, or all but the first for children."""
     parts = re.sub(r"\*+", "*", word).split("/")
@@ -220,9 +249,12 @@ def match_data_word(word: str, directories: Collection[Path]) -> list[Path]:
     """Return the paths that a word of a parameter, a settings file or a row can name under `directories`.
 
     Code may replace the start of a path, as in `@ROOT@/flat.sh`, so the longest end that exists counts.
+    An absolute path is not shortened: apply `remove_directory` first.
     """
-    parts = word.split("/")
-    for index in range(len(parts) if Path(word).suffix in _SCRIPT_SUFFIXES else 1):
+    parts, suffix = word.split("/"), Path(word).suffix
+    if suffix not in ("", *_SCRIPT_SUFFIXES) and "*" not in suffix:
+        return []
+    for index in range(len(parts) if suffix in _SCRIPT_SUFFIXES and parts[0] else 1):
         pattern = "/".join(parts[index:])
         if "*" in pattern and not (_SCRIPT_WORD.fullmatch(pattern) and _has_literal_stem(pattern)):
             break
@@ -257,7 +289,8 @@ def _can_name_script(text: str, markers: set[str]) -> bool:
 
 
 def list_data_words(text: str) -> set[str]:
-    return set(filter(_LETTER.search, set(_WORD.findall(_VARIABLE.sub("*", text)))))
+    text = _PLACEHOLDER_END.sub(" *", _VARIABLE.sub("*", text))
+    return set(filter(_LETTER.search, set(_WORD.findall(text))))
 
 
 def _list_main_modules(command: str) -> set[str]:
