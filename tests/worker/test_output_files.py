@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from astropy.table import Table
 
+from skyledger.formats.table_leaves import count_leaf_rows
 from skyledger.system import limits
 from skyledger.worker import output_files
 from skyledger.worker.failures import ProcessError
@@ -100,6 +101,30 @@ def test_compressed_catalog_counts_with_its_decoded_size(
     site = install_function("pass", stage="patch", **build_command_keys(f"{script}; touch coadd"))
     run_jobs(site, 1, PATCH_BLOCK)
     assert "do not fit in the worker's memory" in site.get_failure_messages()[0]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("kept_row_count", "is_done"), [(1000, True), (100_000, False)])
+def test_only_rows_in_the_patch_need_memory_for_encoding(
+    install_function, monkeypatch, kept_row_count, is_done
+):
+    monkeypatch.setattr(
+        output_memory, "_measure_free_bytes", lambda: output_memory.RESERVED_BYTES + 50_000_000
+    )
+    script = (  # The table has 22 MB.
+        f"(echo ra,dec,note; yes {{ra}},{{dec}},{'x' * 200} | head -n {kept_row_count}; "
+        f"yes 0,-89,{'x' * 200} | head -n {100_000 - kept_row_count}) > catalog; touch coadd"
+    )
+    run_jobs(site := install_function("pass", stage="patch", **build_command_keys(script)), 1, PATCH_BLOCK)
+    assert site.list_done_jobs(PATCH_BLOCK) == [0] * is_done, site.get_failure_messages()
+    assert is_done or "do not fit in the worker's memory" in site.get_failure_messages()[0]
+
+
+def test_dependent_table_keeps_the_rows_of_objects_in_the_patch():
+    catalog = pa.table({"ra": [45.0, 225.0], "dec": [60.0, -60.0]})
+    assert count_leaf_rows(catalog, catalog, 0, 0) == 1
+    assert count_leaf_rows(pa.table({"catalog_row": [0, 1, 0, 1, 1]}), catalog, 0, 0) == 2
+    assert count_leaf_rows(pa.table({"flux": [1.0]}), catalog, 0, 0) == 0
 
 
 @pytest.mark.slow

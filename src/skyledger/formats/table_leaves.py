@@ -63,6 +63,18 @@ def encode_table_leaf(table: pa.Table, catalog: pa.Table, patch: int, order: int
     return build_leaf(table, rows, patch, {INDEX_COLUMN: cells[references[rows]], "object_id": object_ids})
 
 
+def count_leaf_rows(table: pa.Table, catalog: pa.Table, patch: int, order: int) -> int:
+    """Return how many rows of `table`, which may be `catalog`, its leaf would keep. Raises `ValueError`."""
+    is_dependent = table is not catalog and REFERENCE_COLUMN in table.schema.names
+    positions = catalog if is_dependent else table
+    if not positions.num_rows or any(positions.schema.get_field_index(name) < 0 for name in ("ra", "dec")):
+        return 0  # The encoder describes the error.
+    rows = locate_rows(positions.select(["ra", "dec"]), patch, order)[2]
+    if not is_dependent:
+        return len(rows)
+    return int(np.count_nonzero(np.isin(_read_references(table[REFERENCE_COLUMN], catalog.num_rows), rows)))
+
+
 def get_position_columns(table: str, schema: pa.Schema) -> tuple[str, str]:
     """Return the names of the columns from which a leaf's `_healpix_29` derives."""
     has_object_positions = table != CATALOG_OUTPUT and schema.get_field_index("object_ra") >= 0

@@ -20,6 +20,7 @@ from skyledger.tables.strict_warnings import monitor_filters
 from skyledger.worker.failures import OutputError
 
 MAX_IN_PROCESS_TABLE_BYTES = 16 << 20  # Parsing takes up to ten times a table's decoded size.
+LOCATING_BYTES_PER_ROW = 128  # The temporary arrays of `locate_rows`.
 
 
 def read_output_file(
@@ -90,6 +91,8 @@ def serve_read() -> None:
         pickle.dump(str(error) or repr(error), sys.stdout.buffer)
         return
     pa.default_memory_pool().release_unused()
-    for reply in (table.nbytes, table):
+    # The caller requires twice the size: the table, and a cast copy or the arrays that locate its rows.
+    size = max(table.nbytes, (table.nbytes + LOCATING_BYTES_PER_ROW * table.num_rows) // 2)
+    for reply in (size, table):
         pickle.dump(reply, sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
         sys.stdout.buffer.flush()

@@ -2,7 +2,7 @@
 
 import struct
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from operator import attrgetter
 from pickle import PickleBuffer
@@ -17,7 +17,7 @@ from skyledger.formats.catalog import CATALOG_OUTPUT, Leaf, encode_leaf
 from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES, PositionFault, TableSummary
-from skyledger.formats.table_leaves import encode_table_leaf
+from skyledger.formats.table_leaves import count_leaf_rows, encode_table_leaf
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
@@ -25,6 +25,7 @@ from skyledger.specs.pipeline import REFERENCE_COLUMN, StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
 from skyledger.worker.positions import find_position_fault, hash_positions
+from skyledger.worker.processes.output_memory import MIN_CHECKED_BYTES
 
 _SIZE = struct.Struct("q")
 
@@ -88,6 +89,8 @@ class ResultConverter:
 
     batch: ImageBatch | PatchBatch
     config: StageSpec
+    # Takes the bytes of a table's rows in the patch, and raises `ProcessError` if they cannot be encoded.
+    check_leaf_size: Callable[[int], None] | None = None
 
     def convert_job_results(self, indexes: IntArray, returned: Sequence[Any]) -> Results:
         """Convert what each call of a `function` returned or raised."""
@@ -161,10 +164,12 @@ class ResultConverter:
         cone = self.batch.ra[index], self.batch.dec[index], self.batch.input_radius_deg
         try:
             catalog = self._cast_table(name, tables[name][row])
+            self._check_leaf(catalog, catalog, patch, order)
             leaves = {name: encode_leaf(catalog, patch, order)}
             summaries = [_summarize_table(catalog, leaves[name], cone)]
             for name in self.config.tables:
                 table = self._cast_table(name, tables[name][row])
+                self._check_leaf(table, catalog, patch, order)
                 leaves[name] = encode_table_leaf(table, catalog, patch, order)
                 is_dependent = REFERENCE_COLUMN in table.schema.names
                 summaries.append(_summarize_table(table, leaves[name], None if is_dependent else cone))
@@ -177,6 +182,11 @@ class ResultConverter:
             leaf.row_count, leaf.schema_id, leaf.dropped_row_count, table_leaves, tuple(summaries)
         )
         return {name: leaf.contents for name, leaf in leaves.items()}
+
+    def _check_leaf(self, table: pa.Table, catalog: pa.Table, patch: int, order: int) -> None:
+        if self.check_leaf_size and table.nbytes >= MIN_CHECKED_BYTES:
+            row_count = count_leaf_rows(table, catalog, patch, order)
+            self.check_leaf_size(table.nbytes * row_count // table.num_rows)
 
     def _cast_table(self, name: str, table: Any) -> pa.Table:
         if not isinstance(table, pa.Table):

@@ -18,7 +18,7 @@ from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.child import ChildProcess
-from skyledger.worker.processes.output_memory import TABLE_COPY_COUNT, check_output_size
+from skyledger.worker.processes.output_memory import LEAF_COPY_COUNT, check_output_size
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
@@ -116,9 +116,10 @@ def _read_results(
 
     def check_table_size(table_bytes: int) -> None:
         table_sizes.append(table_bytes)  # All of a job's tables are converted together.
-        check_output_size(sum(table_sizes), TABLE_COPY_COUNT)
+        check_output_size(sum(table_sizes))
 
-    converter, table_sizes = ResultConverter(batch, config), list[int]()
+    table_sizes: list[int] = []
+    converter = ResultConverter(batch, config, lambda size: check_output_size(size, LEAF_COPY_COUNT))
     try:
         check_output_size(byte_count)
         return converter.convert_job_results(

@@ -10,7 +10,7 @@ from skyledger.worker.failures import ProcessError
 
 MIN_CHECKED_BYTES = 16 << 20
 OUTPUT_COPY_COUNT = 2  # The outputs, and the pack that has them.
-TABLE_COPY_COUNT = 4  # A table is also filtered, sorted and encoded.
+LEAF_COPY_COUNT = 3  # Of a loaded table's rows in the patch, which are sorted, encoded and packed.
 RESERVED_BYTES = 128 << 20  # For the buffers of uploads, and for other jobs' outputs.
 _STATM_FIELDS = {resource.RLIMIT_AS: 0, resource.RLIMIT_DATA: 5}  # The usage that each limit applies to.
 
