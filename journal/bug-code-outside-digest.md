@@ -56,3 +56,12 @@ Only a file's first MiB is searched, and a file over 32 KiB only if it has a scr
 
 Covering every script of the directory would end the guessing, but `examples/swarp` would then rerun its images after a change to a test, and sites could not keep scripts of their own.
 In data, `*.sh` and `flat*` still name nothing, since `*.py` in a project's settings or `t*` in a formula would cover unrelated scripts.
+
+**Fifth round.** An independent tester (a model) found two regressions of the fourth. The same test files cover them.
+
+| Showed as | Cause | Fix |
+| --- | --- | --- |
+| A covered tree with 730 subdirectories made `submit` take 30 s, and slowed every image job | Each word was matched in each subdirectory | A directory that only data names is searched only if it has a script when the pipeline is loaded, or 1,000 entries. A word with a data file's suffix is skipped |
+| `/opt/telescope/ingest.py` in a row, or a site's `setup.sh` in a variable, counted as the pipeline's script of that name | Leading components were removed from any path | An absolute path is not shortened, unless it is under the pipeline's directory. `{root}/flat.sh` is not absolute |
+
+Testing whether the absolute path exists would make the digest vary by machine. A script that data names only by its path in a container must therefore be listed in `files`.
