@@ -4,6 +4,4 @@
 
 **Cause**, from reading. `merge_blocks` concatenates columns that have 32-bit offsets.
 
-**Open.** No fix was attempted, because worse bugs came first.
-
-**Test.** `tests/known_bugs/storage/cone_search_fails_on_large_leaf.py`.
+**Fix and test.** The server joins them with 64-bit offsets; see [its other fixes](bug-cone-memory-and-server-replies.md).

@@ -1,11 +1,13 @@
 # What the fixes after 8131c54 cost
 
-Each `bug-*.md` has its own fix's cost. Together, up to aeec14c, on `scenarios/flood.toml` with 32 cores, in three alternating runs that all verified:
+Each `bug-*.md` has its own fix's cost. Together, on `scenarios/flood.toml` with 32 cores, in two series of three alternating runs that all verified:
 
-| Commit | Accepted jobs/s | CPU-seconds |
-| --- | --- | --- |
-| 8131c54 | 182,617; 219,325; 264,293 | 1,329; 1,235; 1,217 |
-| aeec14c | 211,645; 212,584; 266,747 | 1,277; 1,246; 1,217 |
+| Series | Commit | Accepted jobs/s | CPU-seconds |
+| --- | --- | --- | --- |
+| 1 | 8131c54 | 182,617; 219,325; 264,293 | 1,329; 1,235; 1,217 |
+| 1 | aeec14c | 211,645; 212,584; 266,747 | 1,277; 1,246; 1,217 |
+| 2 | 8131c54 | 232,116; 237,248; 263,086 | 1,196; 1,073; 1,101 |
+| 2 | 0a5fbde | 227,595; 237,509; 211,968 | 1,170; 1,105; 1,117 |
 
-The medians differ by 3% and 1%, within the range of 8131c54. The host had other load, which fell from run to run.
-aeec14c lacks the storage generations and the workers' check of positions.
+In the second series the median rate is 4% lower, just below the range of 8131c54, and the CPU time 1% higher, within its range.
+The host had other load, which varied from run to run.

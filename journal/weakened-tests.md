@@ -30,3 +30,6 @@ A model that wrote none of these changes decided whether each old test was wrong
 | R15 assumes enough CPU time | Removed. The stores' collapse is the open bug 2.18. A batch of polls now runs inside a `BusyMarker`, and a simulated leader 400 times slower was not deposed; that was not repeated on real processes |
 | A drain needs a worker | Removed. The revocation is [fixed](bug-drain-without-workers.md) |
 | A refused `submit --supersede` pauses | Kept. The pause is documented, and saves done jobs. Exit code 2 follows only an acknowledged restoration of the campaign's state; otherwise the code is 1 |
+
+The deleted tests of 6.1 are back: publication with a dead store is in `tests/end_to_end`, and the cached lookup passes since its fix.
+For 6.5, `tests/end_to_end/test_tutorial.py` follows the tutorial, and `tests/simulation/test_backpressure.py` fills a registry's queues.
