@@ -22,12 +22,14 @@ from skyledger.protocol.store import FETCH_RANGES, FIRST_BULK_LANE, PING_STORE, 
 from skyledger.store.peers import CALL_TIMEOUT_S, SPARE_CANDIDATE_COUNT, StorePeers
 from skyledger.store.placement import get_file_key
 from skyledger.store.receiver import FileReceiver
+from skyledger.store.routes import is_route_refusal
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time, wait_for_event
 
 logger = logging.getLogger(__name__)
 
 MAX_UNWRITTEN_BYTES = 64 << 20
+FAILURE_REPORT_DURATION_S = 120.0  # Outlasts the probes that the report starts at the source store.
 EAGER_CONNECTION_COUNT = 3  # For each other site.
 
 
@@ -47,6 +49,7 @@ class InboundLink:
         self._budget = budget
         self._peers = peers
         self._site = site
+        self._failed_at: dict[str, float] = {}  # By store. Unlike an outage, a small reply does not clear it.
         self._health = peers.health[site]
         self._scheduler = LinkScheduler(self._health, has_third_site=len(peers.placements) > 2)
         self._downloads: dict[FileRef, tuple[Download, asyncio.Future[bool]]] = {}
@@ -151,8 +154,17 @@ class InboundLink:
         return sum(store in outages for store in stores) >= copy_count
 
     async def _send_request(self, request: Request) -> None:
+        follows_failure = (
+            get_time() - self._failed_at.get(request.store, -math.inf) < FAILURE_REPORT_DURATION_S
+        )
         ranges = [
-            FileRanges(item.download.file, [item.offset], [item.size], self._needs_relay(item.download.file))
+            FileRanges(
+                item.download.file,
+                [item.offset],
+                [item.size],
+                self._needs_relay(item.download.file),
+                follows_failure,
+            )
             for item in request.extents
         ]
         timer = asyncio.get_running_loop().call_later(
@@ -185,9 +197,19 @@ class InboundLink:
             self._scheduler.record_refusal(request)
             return
         self._scheduler.record_failure(get_time(), request)
+        if error.code == ErrorCode.UNREACHABLE:
+            self._failed_at[request.store] = get_time()
         is_final = error.code != ErrorCode.UNREACHABLE or self._health.has_failed(request.store)
         for extent in request.extents:
+            if is_route_refusal(error) and extent.download.sources == [request.store]:
+                self._add_relay_source(extent.download)
             self._retry_extent(extent, request.store if is_final and not request.is_detour else None)
+
+    def _add_relay_source(self, download: Download) -> None:
+        """Add the working store that ranks next after the only source, which lacks a route to this site."""
+        ranking = list(self._peers.placements[self._site].rank_stores(get_file_key(download.file)))
+        successors = ranking[ranking.index(download.sources[0]) + 1 :]
+        download.sources += [store for store in successors if store not in self._health.outages][:1]
 
     def _retry_extent(self, extent: Extent, excluded_store: str | None) -> None:
         download = extent.download

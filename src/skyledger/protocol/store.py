@@ -41,6 +41,7 @@ class FileRanges(Message, frozen=True):
     offsets: list[int]
     sizes: list[int]
     needs_relay: bool = False  # In a fetch: the caller may be unable to reach every store with a copy.
+    follows_failure: bool = False  # In a fetch: a recent one from the same store got no reply.
 
 
 class FetchReply(Message, frozen=True):

@@ -35,8 +35,10 @@ from skyledger.store.hedging import run_hedged_read
 from skyledger.store.peers import CALL_TIMEOUT_S, CALLER_ERROR_CODES, StorePeers
 from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_key, get_file_key
 from skyledger.store.reader import RangeReader
+from skyledger.store.routes import is_route_refusal
 from skyledger.store.writer import Upload, write_copies
 from skyledger.system.concurrency import gather_results, process_items
+from skyledger.system.deadlines import start_child_task
 from skyledger.system.disk import Buffer
 
 ItemT = TypeVar("ItemT")
@@ -216,6 +218,7 @@ class StoreClient:
     ) -> list[Availability]:
         """Send each item to the first working store for its key, where requests for one file meet."""
         results = [Availability.UNREACHABLE] * len(items)
+        refusing_stores: set[str] = set()  # They lack routes, and use none of MAX_COORDINATOR_ATTEMPTS.
 
         async def dispatch_items(indexes: Sequence[int], tried: tuple[str, ...]) -> None:
             by_store: dict[str, list[int]] = {}
@@ -243,7 +246,11 @@ class StoreClient:
                         unsettled.append(index)
                     else:
                         results[index] = availability
-            if unsettled and len(tried) + 1 < MAX_COORDINATOR_ATTEMPTS:
+            if isinstance(reply, RpcError) and is_route_refusal(reply):
+                refusing_stores.add(store)
+                # A new task bounds the stack depth, whatever the number of refusals.
+                await start_child_task(dispatch_items(unsettled, (*tried, store)))
+            elif unsettled and len(set(tried) - refusing_stores) + 1 < MAX_COORDINATOR_ATTEMPTS:
                 await dispatch_items(unsettled, (*tried, store))
 
         await dispatch_items(range(len(items)), ())

@@ -11,6 +11,12 @@ from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results
 
 PROBE_BYTES = 4096  # Several segments, so that a path that drops large packets fails too.
+MISSING_ROUTES_MESSAGE = "lacks routes that other stores have"
+
+
+def is_route_refusal(error: RpcError) -> bool:
+    """Return whether `RouteProber.check_routes` raised `error`."""
+    return error.code == ErrorCode.UNAVAILABLE and str(error).endswith(MISSING_ROUTES_MESSAGE)
 
 
 class RouteProber:
@@ -21,6 +27,7 @@ class RouteProber:
         self.probed_sites: tuple[str, ...] = ()  # Some store of this site cannot reach these.
         self._is_isolated = False
         self.routes: dict[str, bool] = {}  # By site that is being probed: the latest result.
+        self._reported_sites: set[str] = set()  # Each has reported a failed fetch since the last probe of it.
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
         peers = self._peers
@@ -39,7 +46,16 @@ class RouteProber:
     def check_routes(self) -> None:
         """Raise UNAVAILABLE while other stores have better routes, so that the caller tries the next one."""
         if self.list_delegated_sites():
-            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._name} lacks routes that other stores have")
+            raise RpcError(ErrorCode.UNAVAILABLE, f"{self._name} {MISSING_ROUTES_MESSAGE}")
+
+    def check_failed_route(self, site: str) -> None:
+        """Probe `site`, whose fetch from this store failed. Raise as `check_routes` once that is confirmed.
+
+        A store that only sends has no failed call of its own when its large packets are dropped.
+        """
+        self._reported_sites.add(site)
+        if site in self.list_delegated_sites():
+            self.check_routes()
 
     async def _run_probes(self, site: str, stores: list[str]) -> None:
         """A fetch needs one store of another site, and a write `pack_copies` - 1 others of this site."""
@@ -52,6 +68,8 @@ class RouteProber:
             checked_at = get_time()
             await asyncio.sleep(interval_s)
             has_new_failure = any(outage.failed_at >= checked_at for outage in outages.values())
+            has_new_failure |= site in self._reported_sites
+            self._reported_sites.discard(site)
             if self.routes.get(site, True) and not has_new_failure and site not in self.probed_sites:
                 self.routes.pop(site, None)
                 continue

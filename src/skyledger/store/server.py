@@ -83,6 +83,8 @@ class FileServer:
         return states
 
     async def _fetch_ranges(self, caller: Identity, requests: list[FileRanges]) -> FetchReply:
+        if any(request.follows_failure for request in requests):
+            self._prober.check_failed_route(caller.site)
         received_at = get_time()
         results = await self._read_ranges(caller, requests)
         budget = self._budgets[caller.role][caller.site]
