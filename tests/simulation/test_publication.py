@@ -231,6 +231,7 @@ def test_dead_stores_delay_a_release_only_if_two_sites_lack_pack_copies(store_co
             assert not refusal.value.is_permanent
             for host in dead_stores:
                 assert any(host.name in reason for reason in refusal.value.reasons)
+            assert cluster.campaign.release is None
             dead_stores[0].start()
         async with asyncio.timeout(20):
             await cluster.publish_release()
