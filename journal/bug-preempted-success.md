@@ -40,3 +40,6 @@ A prototype ran four jobs under a tracer that recorded each SIGTERM:
 
 So no observer can tell the test's case from correct jobs, and discarding on any such death would stall those. A tracer could recognize a sender outside the job,
 but Linux ignores setuid under it, which breaks container runtimes, and a job could not use a debugger. The job must check its subprocesses' exit codes.
+
+**A pipeline's own handler.** A tester (a model) of the last fix published a partial output with a module that installs a SIGTERM handler, which replaced the child's.
+The child now wraps every handler that `signal.signal` installs (`test_signal_counts_although_the_pipeline_handles_it`). One that compiled code installs is still not seen.

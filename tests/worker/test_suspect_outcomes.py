@@ -164,3 +164,15 @@ def test_background_writer_that_does_not_finish_fails_the_attempt(install_functi
 
 def test_sleep_that_inherited_an_output_is_no_writer(install_function):
     assert_jobs_succeed(install_function("pass", **build_command_keys("exec 3> image; (sleep 100 &)")), 1)
+
+
+@pytest.mark.slow
+def test_signal_counts_although_the_pipeline_handles_it(install_function, tmp_path_factory):
+    path = tmp_path_factory.mktemp("handler") / "called"
+    body = f"""
+        import signal
+        signal.signal(signal.SIGTERM, lambda *_: pathlib.Path({str(path)!r}).touch())
+        os.system("exec > image; printf 'first half,'; kill 0; printf 'second half'")
+        return {{"image": pathlib.Path("image"), "mask": b""}}"""
+    run_jobs(site := install_function(body), 1)
+    assert path.exists() and not site.list_done_jobs()

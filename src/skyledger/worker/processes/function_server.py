@@ -72,7 +72,7 @@ class ReplyBatch(NamedTuple):
 def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
-    signal.signal(signal.SIGTERM, workspace.record_signal)
+    workspace.watch_termination_signal()
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())

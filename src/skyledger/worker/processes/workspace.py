@@ -9,6 +9,9 @@ import socket
 import sys
 import threading
 import time
+from collections.abc import Callable
+from functools import partial
+from typing import Any
 
 from skyledger.worker.failures import InfrastructureError, ProcessError
 from skyledger.worker.processes.space import check_free_space
@@ -94,8 +97,22 @@ class Workspace:
     def is_untouched(self) -> bool:
         return self.is_reusable and self._is_directory_unused() and not has_children()
 
-    def record_signal(self, *_: object) -> None:
+    def watch_termination_signal(self) -> None:
+        """Record each SIGTERM, also after the pipeline has installed a handler of its own."""
+        set_handler = signal.signal
+
+        def set_recording_handler(signal_number: int, handler: Any) -> Any:
+            is_recording = getattr(handler, "func", None) == self._record_signal
+            if signal_number == signal.SIGTERM and callable(handler) and not is_recording:
+                handler = partial(self._record_signal, handler)
+            return set_handler(signal_number, handler)
+
+        signal.signal = set_recording_handler  # type: ignore[assignment]
+        signal.signal(signal.SIGTERM, lambda *_: None)
+
+    def _record_signal(self, handler: Callable[..., object], *arguments: object) -> None:
         self._has_signal = True
+        handler(*arguments)
 
     def check_faults(self) -> None:
         """Raise `InfrastructureError` if the job may have ignored a failed write, or a terminated process."""
