@@ -9,7 +9,7 @@ from skyledger.config.campaign import Policy
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.frontend import RELAY_POLLS, RELAY_REPORTS
 from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, POLL_WORK, REPORT_WORK, ReportRequest
-from skyledger.worker.polling import Poller
+from skyledger.worker.polling import MIN_POLL_INTERVAL_S, Poller
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.hosts import Host
 from tests.simulation.scripting import count_done_jobs, simulate_cluster
@@ -161,3 +161,21 @@ async def test_status_names_a_silent_front_end_until_it_returns(cluster: Simulat
     cluster.fabric.refusals.clear()
     await asyncio.sleep(4)
     assert not await list_problems()
+
+
+@pytest.mark.slow
+@simulate_cluster(**LONG_JOBS)
+async def test_the_job_of_a_worker_that_is_killed_without_an_open_poll_gets_no_grace_period(cluster) -> None:
+    worker = cluster.add_worker(LYRA, 1)
+    await cluster.submit_campaign()
+    await cluster.wait_for_event(
+        lambda event: (
+            event.method is POLL_WORK and event.reply and event.reply.reply and event.reply.reply.leases
+        )
+    )
+    await asyncio.sleep(MIN_POLL_INTERVAL_S * 0.9)
+    assert count_starts_of_first_job(cluster) == 1
+    worker.kill()
+    cluster.add_worker(LYRA, 100)
+    await asyncio.sleep(MIN_WORKER_TIMEOUT_S + 1)
+    assert count_starts_of_first_job(cluster) == 2
