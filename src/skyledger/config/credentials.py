@@ -27,7 +27,7 @@ _ORDINARY_NAME = re.compile(
 )
 _SIGNATURE_NAME = re.compile(r"sig|.*signature|.*accesskeyid|authz?|hmac|j?sessionid|phpsessid|pass|pwd")
 _SMALL_NUMBER = re.compile(r"\d{1,3}(\.\d*)?")
-_OPAQUE_VALUE = re.compile(r"(?=.*[0-9])[\w-]*[A-Za-z0-9]{16}[\w-]*")
+_OPAQUE_VALUE = re.compile(r"(?=.*[0-9])(?=.*[A-Za-z0-9]{16})[\w-]+")
 _OPAQUE_EXAMPLE = "0" * 16
 # A value that matches says where a credential is, or that there is none.
 _REFERENCE = re.compile(
@@ -36,7 +36,7 @@ _REFERENCE = re.compile(
     r"|(?i:true|false|yes|no|none|null|anon|anonymous|default|auto|env)?[,}]*"
 )
 _USER_INFO = re.compile(
-    r"://(?:[^\s/?#@:\[]*:(?![${]|\d+[/?#])[^\s@]+"  # A password, but not a variable or a port.
+    r"://(?:[^\s/?#@:\[]*:(?![${]|\d+[/?#])[^\s@]{1,8192}+"  # A password, but not a variable or a port.
     r"|(?:(?<=http://)|(?<=https://))[^\s/?#@:${]+)@"  # HTTP services accept a token as the user name.
 )
 # A literal prefix lets `re` skip through a large column, so these are separate patterns.
@@ -54,14 +54,16 @@ _CREDENTIAL_FORMATS = {
 }
 # In reversed text, these patterns have a literal prefix.
 _REVERSED_NAMES = re.compile(r"= *([\w.-]+)"), re.compile(r""":["']?([A-Za-z][\w-]*)""")
-_ASSIGNMENT = re.compile(r"""(?:^|([?&;#])|[\s"',=])([\w.-]++)=(?=["']?([^\s&;"']*))""")
+# Values overlap, so a limit on their length keeps the search linear.
+_ASSIGNMENT = re.compile(r"""(?:^|([?&;#])|[\s"',=])([\w.-]++)=(?=["']?([^\s&;"']{0,4096}))""")
 # Options, HTTP headers, JSON members, and assignments with spaces unless their value is code.
 _SETTING = re.compile(
     r"""(?<![\w./-])(?:(-[\w-]++) +(?!-)|([\w-]++)(?:["']?: *(?=[^/])| += *+(?![\w.]+[(\[])))"""
-    r"""(?=["']?([^\s"']+))"""
+    r"""(?=["']?([^\s"']{1,4096}))"""
 )
 _USER_OPTION = re.compile(
-    r"""curl\b.*?\s(?:-[a-zA-Z]*?[uU] *|--(?:proxy-)?user[ =])["']?[^\s:]+:(?!//)[^\s${"']""", re.DOTALL
+    r"""\A(?>.*?curl\b).*?\s(?:-[a-zA-Z]*?[uU] *|--(?:proxy-)?user[ =])["']?[^\s:]+:(?!//)[^\s${"']""",
+    re.DOTALL,
 )
 
 

@@ -27,7 +27,7 @@ from skyledger.system.errors import InputError
 _COMMAND_EVENTS = {"subprocess.Popen": 2, "os.exec": 2, "os.posix_spawn": 2, "os.system": 1}
 LOADING_EVENTS = frozenset({"exec", "open", *_COMMAND_EVENTS})
 _SHELL_DELIMITER = re.compile(r"""[\s;&|<>()='"]+""")
-_PATH_VALUE = re.compile(r"\S*[./]\w\S*(?:\s+-.*)?")  # One path, which may have options.
+_PATH_VALUE = re.compile(r"(?>\S*?[./]\w)\S*(?:\s+-.*)?")  # One path, which may have options.
 
 
 @dataclass(frozen=True, slots=True)

@@ -24,15 +24,17 @@ _INSTALLATION_MARKERS = ("pyvenv.cfg", "conda-meta")
 _WORD = re.compile(r"[\w./+@*-]{1,255}")
 _LETTER = re.compile(r"[^\W\deE]")  # A number may have an exponent.
 # Group 1 is quoted text, which has no comment. Nor is the `#2` of an unquoted `run #2` one.
-_COMMENT = re.compile(r"""("(?:\\.|[^"\\\n])*"|'[^'\n]*')|^#.*|\s#(?!\d).*""", re.MULTILINE)
+_COMMENT = re.compile(r"""((?<!\\)"(?:\\.|[^"\\\n])*"|'[^'\n]*')|^#.*|\s#(?!\d).*""", re.MULTILINE)
 _EXPANSION = re.compile(r"\$\([^()]*\)|`[^`]*`|\$\{(?!\w+\})[^{}]*\}")  # The innermost, if they are nested.
 _DEFAULT_VALUE = re.compile(r"\$\{\w+:?[-=]((?:[^{}]|\{\w+\})*)\}")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\d|\w+)")
 _ASSIGNMENT = re.compile(r"\b(\w+)=([^\s;&|]+)|\bfor\s+(\w+)\s+in\s+([^;\n]+)")
 _SOURCED_FILE = re.compile(
-    r"(?:^|[;&|(){]|\b(?:if|then|else|do)\s)\s*(?:source|\.)\s+([^\s;&|)]+)", re.MULTILINE
+    r"(?:^|[;&|(){]|\b(?:if|then|else|do)\s)[^\S\n]*(?:source|\.)\s+([^\s;&|)]+)", re.MULTILINE
 )
-_MAIN_MODULE = re.compile(r"\s-[bBdEIOPqsSuv]*m\s*(\w[\w.*]*)|python.*\s-[bBdEIOPqsSuv]*m\s*(\*[\w.*]*)")
+_MAIN_MODULE = re.compile(
+    r"\s-[bBdEIOPqsSuv]*m\s*(\w[\w.*]*)|python.{0,4096}\s-[bBdEIOPqsSuv]*m\s*(\*[\w.*]*)"
+)
 _PYTHON_PROGRAM = re.compile(r"(?:.*/)?python[\d.]*")
 _IMPORTED_MODULE = re.compile(r"\b(?:import|from)\s+([\w.]+)")
 # A pattern such as `*_*`, from the text of a message, would match unrelated scripts.

@@ -14,16 +14,16 @@ MAX_WHOLLY_SCANNED_MODULES = 32
 _WORD = re.compile(r"[\w./+@~-]{1,255}")
 _SHELL_WORD = re.compile(r"[\w./+@~${}-]+")
 _COMMENT = re.compile(r"(?:^|\s)#(?!!).*", re.MULTILINE)
-_ASSIGNMENT = re.compile(r"""(\w+)=["']?(/[\w./+@-]+)""")
+_ASSIGNMENT = re.compile(r"""\b(\w+)=["']?(/[\w./+@-]+)""")
 _IMPORT = r"(?:from +(\w[\w.]*) +import +\(?\s*(\w*)|import +(\w[\w., ]*))"
 _IMPORT_LINE = re.compile(rf"\n[ \t]*{_IMPORT}")
 _INLINE_IMPORT = re.compile(rf"\b{_IMPORT}")  # As in `python -c`.
 _MODULE_OPTION = re.compile(r"""(?<!\S)-[a-zA-Z]*?m\s*["']?([A-Za-z_][\w.]*)""")
-_COMMAND_START = r"(?:^|[;&|(]|\b(?:exec|then|do)\s)\s*"
+_COMMAND_START = r"(?:^|[;&|(]|\b(?:exec|then|do)\s)[^\S\n]*"
 _SOURCED_FILE = re.compile(rf"{_COMMAND_START}(?:source|\.)\s+([^;&|\n]+)", re.MULTILINE)
 # Launchers select software by rules that only running them would reveal.
 _LAUNCHER = re.compile(
-    rf"bin/activate|{_COMMAND_START}(?:\S*/)?"
+    rf"bin/activate|{_COMMAND_START}(?:[^\s;&|(]*/)?"
     r"(?:apptainer|conda|docker|(?:micro)?mamba|ml|module|pixi|podman|poetry|setup|shifter|singularity|spack"
     r"|uvx?)\s",
     re.MULTILINE,
@@ -89,7 +89,7 @@ def parse_shell_text(text: str) -> References:
         sourced_words=list_words(" ".join(_SOURCED_FILE.findall(text))),
         variable_names=variable_names,
         executes_files=True,
-        computes_imports=bool(re.search(r"""python.*\s-m\s*\S*[${]""", text)),
+        computes_imports=bool(re.search(r"""(?m)^(?>.*?python).*\s-m\s*\S*[${]""", text)),
         changes_search_path="PATH=" in text or bool(re.search(r"\bcd\s", text)),
         launcher=_LAUNCHER.search(text),
     )
