@@ -318,3 +318,50 @@ def test_release_compares_the_software_of_results_that_are_not_reusable(monkeypa
     values = itertools.cycle(digests)
     monkeypatch.setattr("skyledger.worker.completions.confirm_environments", lambda _: next(values))
     run_script()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("accepted", "digests", "is_refused"),
+    [
+        ("1" * 12, ["0" * 64, "1" * 64, "changed-" + "1" * 16, "unrecorded-" + "1" * 16], False),
+        ("1" * 12, ["0" * 64, "1" * 64, "changed-" + "2" * 16], True),
+        ("1" * 12, ["0" * 64, "changed-" + "1" * 12 + "2" * 16], False),
+        ("unrecorded", ["0" * 64, ""], False),
+        ("unrecorded", ["0" * 64, "unrecorded-" + "1" * 16], True),
+    ],
+)
+def test_reuse_environments_exempts_only_the_accepted_software(monkeypatch, accepted, digests, is_refused):
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster):
+        plan = build_plan(cluster, reuse_environments=(accepted,))
+        patch = replace(plan.pipeline.patch, reuse_environments=(accepted,))
+        plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, patch=patch, code_digest_version=4))
+        await run_campaign(cluster, "a", plan)
+        if is_refused:
+            with pytest.raises(ReleaseRefusedError, match="2 environments"):
+                await publish_release(cluster.operators[LYRA])
+        await publish_release(cluster.operators[LYRA], allows_mixed_software=is_refused)
+
+    values = itertools.cycle(digests)
+    monkeypatch.setattr("skyledger.worker.completions.confirm_environments", lambda _: next(values))
+    run_script()
+
+
+@pytest.mark.slow
+def test_obsolete_link_target_of_a_reused_row_is_not_compared(tmp_path):
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster):
+        (target := tmp_path / "incoming").write_text("night 1")
+        (link := tmp_path / "flat").symlink_to(target)
+        plan = build_plan(cluster, external_inputs={"flat": ExternalInputSpec(str(link))})
+        await run_campaign(cluster, "a", plan)
+        target.replace(link)
+        target.write_text("night 2")
+        patch = replace(plan.pipeline.patch, external_inputs={"latest": ExternalInputSpec(str(target))})
+        plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, patch=patch))
+        await run_campaign(cluster, "b", plan, reuse_from="a")
+        assert any(row["reused_from"] for row in read_rows(cluster).values())
+        await cluster.publish_release()
+
+    run_script()

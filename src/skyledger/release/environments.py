@@ -5,7 +5,7 @@ Digests have no order, so only an operator can tell an outdated worker from an e
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +18,13 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.release import LIST_ENVIRONMENTS, AcceptedBlock, BuildRequest, EnvironmentUse
 from skyledger.release.accepted import list_accepted_blocks, read_manifests
 from skyledger.release.leaf_index import scan_manifests
-from skyledger.specs.pipeline import CHANGED_ENVIRONMENT, SOFTWARE_DIGEST_LENGTH, UNRECORDED_ENVIRONMENT
+from skyledger.specs.pipeline import (
+    CHANGED_ENVIRONMENT,
+    DIGEST_PREFIX_LENGTH,
+    SOFTWARE_DIGEST_LENGTH,
+    UNRECORDED_ENVIRONMENT,
+    PipelineSpec,
+)
 from skyledger.store.client import StoreClient
 from skyledger.system.errors import ReleaseRefusedError
 
@@ -41,15 +47,13 @@ async def check_software(stores: StoreClient, request: BuildRequest) -> None:
         stores, LIST_ENVIRONMENTS, list_accepted_blocks(records), request.stale_sites
     )
     uses = {use for reply in replies for use in reply if (use.reused_from, use.version) in versions}
-    pipelines = records.list_pipelines()
     # By site, stage and pipeline version: one environment digest for each software digest.
     groups: defaultdict[tuple[str, str, str], dict[str, str]] = defaultdict(dict)
-    for use in sorted(uses, key=lambda item: item.digest):
-        if not any(use.digest.startswith(item.stages[use.stage].reuse_environments) for item in pipelines):
-            group = groups[use.site, use.stage, versions[use.reused_from, use.version]]
-            # Without software digits, "changed" and "unrecorded" each count as other software.
-            label = use.digest if "-" in use.digest else use.digest[:12]
-            group[use.digest[-SOFTWARE_DIGEST_LENGTH:]] = label
+    for use in sorted(_omit_accepted_uses(uses, records.list_pipelines()), key=lambda item: item.digest):
+        group = groups[use.site, use.stage, versions[use.reused_from, use.version]]
+        # Without software digits, "changed" and "unrecorded" each count as other software.
+        label = use.digest if "-" in use.digest else use.digest[:12]
+        group[use.digest[-SOFTWARE_DIGEST_LENGTH:]] = label
     if reasons := [
         f"{site}'s {stage} results of pipeline version {version!r} {_describe_mixture(digests)}"
         for (site, stage, version), digests in sorted(groups.items())
@@ -62,6 +66,29 @@ async def list_environments(stores: StoreClient, blocks: Sequence[AcceptedBlock]
     """A store's part of `check_software`."""
     manifests = await read_manifests(stores, blocks)
     return await asyncio.to_thread(lambda: list(dict.fromkeys(_iterate_uses(manifests))))
+
+
+def _omit_accepted_uses(
+    uses: Collection[EnvironmentUse], pipelines: Sequence[PipelineSpec]
+) -> list[EnvironmentUse]:
+    """Omit the uses that `reuse_environments` accepts, and all others with an accepted digest's software."""
+
+    def is_accepted(stage: str, digest: str) -> bool:
+        prefixes = (prefix for item in pipelines for prefix in item.stages[stage].reuse_environments)
+        return any(digest.startswith(prefix[:DIGEST_PREFIX_LENGTH]) for prefix in prefixes)
+
+    accepted_software = {
+        (use.stage, use.digest[-SOFTWARE_DIGEST_LENGTH:])
+        for use in uses
+        if is_accepted(use.stage, use.digest.rpartition("-")[2])
+    }
+    return [
+        use
+        for use in uses
+        if (use.stage, use.digest[-SOFTWARE_DIGEST_LENGTH:]) not in accepted_software
+        # "unrecorded" names no software, so it exempts a row with software digits only if that is reused.
+        and not (use.reused_from and is_accepted(use.stage, use.digest))
+    ]
 
 
 def _describe_mixture(digests: Mapping[str, str]) -> str:

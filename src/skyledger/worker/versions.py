@@ -3,7 +3,9 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from weakref import WeakSet
 
+from skyledger.pipeline.environment.digests import Environment
 from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, MIN_HOLD_S
 from skyledger.specs.pipeline import PipelineSpec
@@ -21,6 +23,8 @@ class VersionTracker:
     def __init__(self, context: WorkerContext, spec: PipelineSpec) -> None:
         self._context = context
         self._needs_load = asyncio.Event()
+        # Those of `pipeline`, and of earlier loads while a lease refers to them.
+        self._environments: WeakSet[Environment] = WeakSet()
         self.spec = spec
         self.pipeline: Pipeline | None = None  # Always of `spec`.
         self.problem: str | None = None
@@ -35,19 +39,26 @@ class VersionTracker:
             # `hold_s` grows with the fleet, whose checks would otherwise load a shared filesystem.
             scale = (self._context.poller.hold_s / MIN_HOLD_S) ** 2 if self.pipeline else 1.0
             await wait_for_event(self._needs_load, RELOAD_INTERVAL_S * scale)
-            if (pipeline := self.pipeline) is None:
-                await self.load_version()
-                continue
-            if not self._is_allowed(pipeline.spec):
+            pipeline = self.pipeline
+            changed = await self._list_changed_environments(RELOAD_INTERVAL_S / 2 if pipeline else 0.0)
+            if pipeline and (
+                not self._is_allowed(pipeline.spec) or any(item in changed for item in pipeline.environments)
+            ):
                 reject_pipeline(pipeline)
                 self._context.poller.request_poll(0.0)
-                continue
-            for environment in pipeline.environments:
-                if environment.needs_check(RELOAD_INTERVAL_S / 2) and await asyncio.to_thread(
-                    environment.detect_change
-                ):
-                    reject_pipeline(pipeline)
-                    self._context.poller.request_poll(0.0)
+            # A completion would miss an upgrade that is reverted before it. This also delays the next load
+            # until an installation has ended.
+            while changed:
+                await asyncio.to_thread(changed.pop().has_same_software)
+            if pipeline is None:
+                await self.load_version()
+
+    async def _list_changed_environments(self, max_age_s: float) -> list[Environment]:
+        return [
+            environment
+            for environment in list(self._environments)
+            if environment.needs_check(max_age_s) and await asyncio.to_thread(environment.detect_change)
+        ]
 
     def _is_allowed(self, spec: PipelineSpec) -> bool:
         try:
@@ -76,4 +87,5 @@ class VersionTracker:
             if spec is self.spec:
                 logger.info("%s loaded pipeline version %r", context.worker_id, spec.version)
                 self.pipeline, self.problem = pipeline, None
+                self._environments.update(pipeline.environments)
                 context.poller.request_poll(0.0)

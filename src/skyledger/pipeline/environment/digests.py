@@ -23,6 +23,7 @@ from skyledger.pipeline.environment.variables import select_variables
 from skyledger.specs.pipeline import (
     CHANGED_ENVIRONMENT,
     CONTAINER_DIGEST,
+    DIGEST_PREFIX_LENGTH,
     SOFTWARE_DIGEST_LENGTH,
     UNRECORDED_ENVIRONMENT,
     PipelineSpec,
@@ -36,6 +37,9 @@ logger = logging.getLogger(__name__)
 # interval. Every installer replaces the distribution's RECORD, which each completion checks too.
 FULL_CHECK_INTERVAL_S = 10.0
 MAX_SMALL_LIBRARY_FILES = 256
+# A reinstallation removes files first. It has ended once no file changes for this interval.
+INSTALLATION_CHECK_INTERVAL_S = 2.0
+INSTALLATION_TIMEOUT_S = 60.0
 # A declared environment stands for the operating system's programs and shared libraries.
 _SYSTEM_SOFTWARE = re.compile(r"(/usr)?/(s?bin|lib\w*)/(?!.*-packages/)")
 _INSPECTION_ERRORS = (OpaqueEnvironmentError, InputError, OSError, RecursionError, ValueError)
@@ -56,7 +60,7 @@ class Environment:
         """
         self.repeat_measurement: Callable[[], Environment] = Environment
         self._measurement_lock = threading.Lock()
-        self._latest_measurement = self
+        self._latest_measurement: Environment | None = None
         self._has_changed = False
         # Installers that share files between environments add hard links, which change the ctime.
         self.snapshot = FileSnapshot(ignores_ctime=True)
@@ -95,13 +99,29 @@ class Environment:
     def has_same_software(self) -> bool:
         """Return whether `software_digest` has survived all changes so far, as it does a reinstallation."""
         with self._measurement_lock:
-            latest = self._latest_measurement
+            latest = self._latest_measurement or self
             if latest.software_digest == self.software_digest and latest.detect_change():
+                _wait_for_installation(latest.snapshot)
                 try:
-                    self._latest_measurement = self.repeat_measurement()
+                    latest = self.repeat_measurement()
                 except InputError:
-                    self._latest_measurement = Environment()
-            return self._latest_measurement.software_digest == self.software_digest
+                    latest = Environment()
+                self._latest_measurement = latest
+            return latest.software_digest == self.software_digest
+
+
+def _wait_for_installation(snapshot: FileSnapshot) -> None:
+    """If a file of `snapshot` has been removed, wait until its files stop changing."""
+    deadline = time.monotonic() + INSTALLATION_TIMEOUT_S
+    paths = [path for path, version in snapshot.versions.items() if version]
+    current = FileSnapshot(paths, ignores_ctime=True)
+    if all(current.versions.values()):
+        return
+    while time.monotonic() < deadline:
+        time.sleep(INSTALLATION_CHECK_INTERVAL_S)
+        previous, current = current, FileSnapshot(paths, ignores_ctime=True)
+        if current.versions == previous.versions:
+            return
 
 
 def confirm_environments(environments: Collection[Environment]) -> str:
@@ -116,7 +136,8 @@ def confirm_environments(environments: Collection[Environment]) -> str:
         return digest
     if len(software_digests) > 1 or not all(item.has_same_software() for item in environments):
         return CHANGED_ENVIRONMENT
-    return f"{digest or UNRECORDED_ENVIRONMENT}-{software_digests.pop()}"
+    prefix = max(item.digest for item in environments)[:DIGEST_PREFIX_LENGTH]  # For `reuse_environments`.
+    return f"{digest or UNRECORDED_ENVIRONMENT}-{prefix}{software_digests.pop()}"
 
 
 class ImportTracker:
