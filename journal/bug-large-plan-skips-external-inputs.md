@@ -41,3 +41,14 @@ so a correct release was refused, with no override.
 **Test.** `test_one_link_target_may_name_different_files_at_two_sites`.
 
 **Cost.** Every file now has two index entries: 23 GB of `TMPDIR` instead of 12 GB for a survey year. `status` follows links only up to a million entries.
+
+## A reused row's obsolete target
+
+Another independent tester (a model) moved a link's target to the link's path, and put a new file at the target. Every successor's release was refused.
+
+**Cause.** A reused row keeps the target that its job saw, and reuse confirms only the contents at the declared path.
+
+**Fix.** The targets of reused rows are not compared. **Test.** `test_obsolete_link_target_of_a_reused_row_is_not_compared`.
+
+**Open.** If the target changes after the reuse, and another job reads it by another path, the conflict is missed, as in 8131c54 (`tests/known_bugs/test_reused_links.py`).
+The fix is to record the current target when a worker confirms the file, which changes the protocol.

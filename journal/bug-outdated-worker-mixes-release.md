@@ -37,3 +37,23 @@ A timeout around the whole search would count a slow interpreter's start as a ha
 
 **Cost.** The first completion after a change waits for one measurement. The release needs `--allow-mixed-software` if software changed under running jobs, even if they
 had already loaded it, or if a hung mount stopped one worker's search for programs. An edit of any covered file counts, such as a README in the stage's package.
+
+## Gaps in the second fix
+
+Another independent tester (a model) found these on real clusters.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| An upgrade that was reverted before any job completed gave a mixed release | Only a completion measured the software | `VersionTracker` measures it at each change, for every environment that a lease still refers to |
+| `pip install --force-reinstall` refused the release | A measurement, or a load, saw pip's removal of the files | After a removal, both wait until the files stop changing |
+| A touched file of an accepted environment refused the release | `changed-DIGITS` lacked the accepted prefix | It keeps the digest's first 12 digits, and an accepted digest's software is exempt |
+| `reuse_environments = ["unrecorded"]` exempted computed rows with other software (a lead) | It matched `unrecorded-DIGITS` as a prefix | Such rows are exempt only if they are reused |
+
+**Failed attempt.** Taking the accepted software from other rows fails if all rows of that environment are `changed`.
+
+**Tests.** `test_upgrade_that_is_reverted_before_a_completion_counts`, `test_measurement_waits_for_a_reinstallation` and `test_reuse_environments_exempts_only_the_accepted_software`.
+
+**Cost.** One more measurement for each change. A change that removes a file delays the next load and completion by 2 to 60 s.
+
+**Open.** An upgrade that is reverted between two checks, or during that wait, leaves the same files as a reinstallation (`known/brief_upgrade_mixes_release.py`).
+Only refusing every reinstallation would catch it.
