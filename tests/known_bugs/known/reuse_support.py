@@ -23,16 +23,6 @@ def run_successor(cluster, name, change_files, **tables):
     return cluster.list_fluxes(f"{name}-2"), reused_count, submission["total_job_count"]
 
 
-def check_replacement(cluster, name, paths, **tables):
-    """Change the contents of `paths` from 1 to 2. Return whether the successor has flux 2, and a description."""
-    fluxes, reused_count, job_count = run_successor(
-        cluster, name, lambda: [path.write_text("2") for path in paths], **tables
-    )
-    return fluxes == [
-        2.0
-    ], f"a verified release with fluxes {fluxes}, {reused_count} of {job_count} jobs reused"
-
-
 def run_variants(variants, expected):
     """Run the `variants` that options name, all of them with `--all`, and otherwise the first."""
 
