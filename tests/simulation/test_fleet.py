@@ -164,18 +164,21 @@ async def test_status_names_a_silent_front_end_until_it_returns(cluster: Simulat
 
 
 @pytest.mark.slow
-@simulate_cluster(**LONG_JOBS)
+@simulate_cluster(**LONG_JOBS | {"pipeline": {"job_seconds": 20}})
 async def test_the_job_of_a_worker_that_is_killed_without_an_open_poll_gets_no_grace_period(cluster) -> None:
-    worker = cluster.add_worker(LYRA, 1)
+    def is_lease(event):
+        reply = event.method is POLL_WORK and event.reply and event.reply.reply
+        return reply and reply.leases
+
+    delays_s = iter([600])  # Only the first job is long, so its grace period grows with its age.
+    cluster.pipeline.first_start_delays_s = mock.Mock(pop=lambda *_: next(delays_s, 0))
+    worker = cluster.add_worker(LYRA, 2)
     await cluster.submit_campaign()
-    await cluster.wait_for_event(
-        lambda event: (
-            event.method is POLL_WORK and event.reply and event.reply.reply and event.reply.reply.leases
-        )
-    )
-    await asyncio.sleep(MIN_POLL_INTERVAL_S * 0.9)
-    assert count_starts_of_first_job(cluster) == 1
+    await asyncio.sleep(90)
+    await cluster.wait_for_event(is_lease)
+    await asyncio.sleep(MIN_POLL_INTERVAL_S / 2)
     worker.kill()
-    cluster.add_worker(LYRA, 100)
-    await asyncio.sleep(MIN_WORKER_TIMEOUT_S + 1)
-    assert count_starts_of_first_job(cluster) == 2
+    cluster.add_worker(LYRA, 1)
+    await asyncio.sleep(MIN_WORKER_TIMEOUT_S + 2)
+    assert await count_workers(cluster) == 1
+    assert len(cluster.find_leader(LYRA).node._registry_server._services.dispatcher.leases.workers) == 1
