@@ -48,7 +48,7 @@ Another independent tester (a model) moved a link's target to the link's path, a
 
 **Cause.** A reused row keeps the target that its job saw, and reuse confirms only the contents at the declared path.
 
-**Fix.** The targets of reused rows are not compared. **Test.** `test_obsolete_link_target_of_a_reused_row_is_not_compared`.
+**Failed attempt.** Skipping the targets of reused rows hid a real conflict: the target changes after the reuse, and another job reads it by another path.
+A wrong release is worse than a refusal, so that was undone, and `test_reused_rows_link_is_compared_with_its_target` guards against it.
 
-**Open.** If the target changes after the reuse, and another job reads it by another path, the conflict is missed, as in 8131c54 (`tests/known_bugs/test_reused_links.py`).
-The fix is to record the current target when a worker confirms the file, which changes the protocol.
+**Open** (`tests/known_bugs/test_reused_links.py`). The fix is to record the current target when a worker confirms the file, which changes the protocol.

@@ -24,6 +24,7 @@ from tests.simulation.loop import get_current_process
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, SITES
 from tests.simulation.successors import build_variant_plan, submit_plan
+from tests.simulation.test_file_conflicts import CONFLICT, replace_digest
 from tests.simulation.test_successors import FAST, add_readers, check_release, list_patch_inputs
 
 SETTINGS = FAST | {"worker_count": 2}
@@ -349,19 +350,26 @@ def test_reuse_environments_exempts_only_the_accepted_software(monkeypatch, acce
 
 
 @pytest.mark.slow
-def test_obsolete_link_target_of_a_reused_row_is_not_compared(tmp_path):
+def test_reused_rows_link_is_compared_with_its_target(tmp_path, monkeypatch):
+    def hash_changed_files(hasher, batch, index):
+        """Simulate a change of the target after the reuse of the image results."""
+        files = hash_job_files(hasher, batch, index)
+        return {
+            name: file._replace(record=replace_digest(file.record, "new")) for name, file in files.items()
+        }
+
     @simulate_cluster(**SETTINGS)
     async def run_script(cluster):
-        (target := tmp_path / "incoming").write_text("night 1")
-        (link := tmp_path / "flat").symlink_to(target)
-        plan = build_plan(cluster, external_inputs={"flat": ExternalInputSpec(str(link))})
+        (target := tmp_path / "target").write_text("old")
+        (link := tmp_path / "link").symlink_to(target)
+        plan = build_plan(cluster, external_inputs={"link": ExternalInputSpec(str(link))})
         await run_campaign(cluster, "a", plan)
-        target.replace(link)
-        target.write_text("night 2")
-        patch = replace(plan.pipeline.patch, external_inputs={"latest": ExternalInputSpec(str(target))})
+        monkeypatch.setattr(FileHasher, "hash_job_files", hash_changed_files)
+        patch = replace(plan.pipeline.patch, external_inputs={"target": ExternalInputSpec(str(target))})
         plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, patch=patch))
         await run_campaign(cluster, "b", plan, reuse_from="a")
-        assert any(row["reused_from"] for row in read_rows(cluster).values())
-        await cluster.publish_release()
+        with pytest.raises(ReleaseRefusedError, match=CONFLICT):
+            await cluster.publish_release()
 
+    hash_job_files = FileHasher.hash_job_files
     run_script()

@@ -14,7 +14,6 @@ from skyledger.formats.digests import DIGEST_DTYPE
 from skyledger.formats.external import KEY_DTYPE, compute_file_key, normalize_path
 from skyledger.formats.file_index import ENTRY_DTYPE, FileIndex
 from skyledger.formats.manifest import Manifest
-from skyledger.formats.reused_rows import REUSED_FROM
 from skyledger.formats.row_groups import RowGroups
 from skyledger.formats.rows_header import Records
 from skyledger.pipeline.external import COPY_PLACEHOLDERS, MissingValueError, list_copy_paths
@@ -88,12 +87,6 @@ class ManifestIndexer:
         local_paths = [{job: aliases.get(job, paths[job]) for job in jobs.tolist()}]
         if (column := f"external_{name}_target") in manifest.file.schema.names:
             targets = manifest.read_columns([column])[0].to_pylist()
-            if REUSED_FROM in manifest.file.schema.names:
-                # Reuse confirms only the contents at the declared path, so the target may be obsolete.
-                origins = manifest.read_columns([REUSED_FROM])[0].to_pylist()
-                targets = [
-                    None if origin else target for target, origin in zip(targets, origins, strict=True)
-                ]
             local_paths.append({job: target for job, target in enumerate(targets) if target})
         sites = manifest.read_columns(["site"])[0].to_pylist()
         for path_by_job in filter(None, local_paths):
