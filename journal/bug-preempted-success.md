@@ -43,3 +43,9 @@ but Linux ignores setuid under it, which breaks container runtimes, and a job co
 
 **A pipeline's own handler.** A tester (a model) of the last fix published a partial output with a module that installs a SIGTERM handler, which replaced the child's.
 The child now wraps every handler that `signal.signal` installs (`test_signal_counts_although_the_pipeline_handles_it`). One that compiled code installs is still not seen.
+
+**The wrapper failed correct pipelines.** Another tester (a model) passed `signal.signal` as a spawn pool's initializer, which could not pickle the wrapper, and used the keyword `signalnum`.
+It now has the original's name and parameters (`test_signal_function_keeps_its_parameters_and_can_be_pickled`).
+
+**Open.** The same tester set SIGTERM to `SIG_IGN`, which is not wrapped, so a subprocess that handled the signal left a partial output (`known/ignored_sigterm_hides_partial_output.py`).
+A handler in its place would change what subprocesses inherit. Time ran out before an attempt.

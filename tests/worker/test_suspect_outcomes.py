@@ -176,3 +176,12 @@ def test_signal_counts_although_the_pipeline_handles_it(install_function, tmp_pa
         return {{"image": pathlib.Path("image"), "mask": b""}}"""
     run_jobs(site := install_function(body), 1)
     assert path.exists() and not site.list_done_jobs()
+
+
+def test_signal_function_keeps_its_parameters_and_can_be_pickled(install_function):
+    body = """
+        import pickle, signal
+        assert pickle.loads(pickle.dumps(signal.signal)) is signal.signal
+        signal.signal(signalnum=signal.SIGUSR1, handler=signal.SIG_IGN)
+        return {"image": b"", "mask": b""}"""
+    assert_jobs_succeed(install_function(body), 1)

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from functools import partial
+from functools import partial, wraps
 from typing import Any
 
 from skyledger.worker.failures import InfrastructureError, ProcessError
@@ -101,13 +101,14 @@ class Workspace:
         """Record each SIGTERM, also after the pipeline has installed a handler of its own."""
         set_handler = signal.signal
 
-        def set_recording_handler(signal_number: int, handler: Any) -> Any:
+        @wraps(set_handler)  # A process pool pickles `signal.signal` by name.
+        def set_recording_handler(signalnum: int, handler: Any) -> Any:
             is_recording = getattr(handler, "func", None) == self._record_signal
-            if signal_number == signal.SIGTERM and callable(handler) and not is_recording:
+            if signalnum == signal.SIGTERM and callable(handler) and not is_recording:
                 handler = partial(self._record_signal, handler)
-            return set_handler(signal_number, handler)
+            return set_handler(signalnum, handler)
 
-        signal.signal = set_recording_handler  # type: ignore[assignment]
+        signal.signal = set_recording_handler
         signal.signal(signal.SIGTERM, lambda *_: None)
 
     def _record_signal(self, handler: Callable[..., object], *arguments: object) -> None:
