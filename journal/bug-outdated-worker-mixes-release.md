@@ -57,3 +57,6 @@ Another independent tester (a model) found these on real clusters.
 
 **Open.** An upgrade that is reverted between two checks, or during that wait, leaves the same files as a reinstallation (`known/brief_upgrade_mixes_release.py`).
 Only refusing every reinstallation would catch it.
+
+A later tester (a model) showed that a reinstallation still refuses the release if pip compiles for over 2 s before it writes a console script
+(`known/compiling_reinstallation_refuses_release.py`). Time ran out before an attempt.
