@@ -77,3 +77,13 @@ def test_no_finish_is_estimated(capacity, problems):
     status = build_running_status()
     status.add_problems(problems)
     assert FinishEstimator().update_estimate(status, dict.fromkeys(SITES, capacity), 0) is None
+
+
+def test_estimate_is_absent_while_acceptance_is_late_after_a_stale_report():
+    status, estimator = build_running_status(), FinishEstimator()
+    site = status.sites[SITES[1]]
+    status.done_job_count = site.owned_job_count = site.acceptable_job_count = 10
+    has_estimates = []
+    for now, site.stale in [(0, True), (1, False), (40, False)]:
+        has_estimates.append(bool(estimator.update_estimate(status, dict.fromkeys(SITES, CAPACITY), now)))
+    assert has_estimates == [False, False, True]

@@ -37,11 +37,15 @@ class _Link:
 class LinkBacklogs:
     def __init__(self) -> None:
         self._links: dict[tuple[str, str], _Link] = {}
+        self._stale_at = -math.inf  # When a site with unaccepted jobs was last stale.
+        self._was_recently_stale = False
 
     def record_status(self, status: Status, now: float) -> None:
         """Omits the links of stale sites, whose counters do not change."""
         previous_links, self._links = self._links, {}
         for target, site in status.sites.items():
+            if site.stale and not site.fenced and site.accepted_job_count < site.owned_job_count:
+                self._stale_at = now
             for source, counters in site.inbound_links.items():
                 if site.stale or status.sites[source].stale:
                     continue
@@ -50,10 +54,14 @@ class LinkBacklogs:
                 link = previous_links.get((source, target)) or _Link(now, now, received_bytes, backlog_bytes)
                 link.record_sample(received_bytes, backlog_bytes, now)
                 self._links[source, target] = link
+        self._was_recently_stale = now - self._stale_at <= RATE_WINDOW_S
 
     def compute_transfer_time(self) -> float:
         """Return the seconds that the slowest link needs; infinite if its rate is unknown."""
         return max((link.compute_transfer_time() for link in self._links.values()), default=0.0)
 
     def has_persistent_backlog(self) -> bool:
-        return any(link.sampled_at - link.idle_at > RATE_WINDOW_S for link in self._links.values())
+        """A saturated link makes its sites stale, which discards its samples, so that counts as one."""
+        return self._was_recently_stale or any(
+            link.sampled_at - link.idle_at > RATE_WINDOW_S for link in self._links.values()
+        )
