@@ -28,7 +28,7 @@ ResultT = TypeVar("ResultT")
 
 START_TIMESTAMP = 1_800_000_000.0
 EXCEPTION_RETRIEVAL_TIMEOUT_S = 60.0
-SHUTDOWN_RETRIEVAL_TIMEOUT_S = 0.1
+RETRIEVAL_POLL_INTERVAL_S = 0.1
 SLOW_EXECUTOR_PROBABILITY = 0.01
 MAX_INSTANT_ITERATIONS = 1_000
 MAX_BUSY_ITERATIONS = 500_000
@@ -254,9 +254,11 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         """Report unretrieved exceptions, then kill all processes and cancel the remaining tasks."""
         tasks = self._failed_tasks | self._tasks
         failed_tasks = {task: process for task, process in tasks.items() if task._log_traceback}
-        if failed_tasks and not self.failures:  # A task may have failed just now, and have a waiter.
-            self._timeout_s += SHUTDOWN_RETRIEVAL_TIMEOUT_S
-            self.call_later(SHUTDOWN_RETRIEVAL_TIMEOUT_S, self.stop)
+        # A task may have failed just now, and have a waiter that is queued in an overloaded process.
+        deadline = self._now + EXCEPTION_RETRIEVAL_TIMEOUT_S
+        while self._now < deadline and not self.failures and any(t._log_traceback for t in failed_tasks):
+            self._timeout_s += RETRIEVAL_POLL_INTERVAL_S
+            self.call_later(RETRIEVAL_POLL_INTERVAL_S, self.stop)
             self.run_forever()
         for task, process in failed_tasks.items():
             self._check_retrieval(task, process)

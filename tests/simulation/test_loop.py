@@ -88,6 +88,22 @@ def test_task_exception_may_be_retrieved_later():
     assert isinstance(run_simulation(retrieve_failure()), ValueError)
 
 
+def test_task_exception_may_be_retrieved_after_the_script_has_returned():
+    errors = []
+
+    async def retrieve_failure():
+        task = asyncio.create_task(asyncio.to_thread(int, "text"))
+        await asyncio.sleep(5)
+        errors.append(task.exception())
+
+    async def start_process():
+        SimulatedProcess().create_task(retrieve_failure())
+        await asyncio.sleep(1)
+
+    run_simulation(start_process())
+    assert [type(error) for error in errors] == [ValueError]
+
+
 def test_deadlock_and_virtual_timeout_are_reported():
     with pytest.raises(SimulationError, match="deadlock"):
         run_simulation(asyncio.Event().wait())
