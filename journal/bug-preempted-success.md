@@ -42,10 +42,12 @@ So no observer can tell the test's case from correct jobs, and discarding on any
 but Linux ignores setuid under it, which breaks container runtimes, and a job could not use a debugger. The job must check its subprocesses' exit codes.
 
 **A pipeline's own handler.** A tester (a model) of the last fix published a partial output with a module that installs a SIGTERM handler, which replaced the child's.
-The child now wraps every handler that `signal.signal` installs (`test_signal_counts_although_the_pipeline_handles_it`). One that compiled code installs is still not seen.
+The child now wraps every handler that `signal.signal` installs (`test_signal_counts_although_the_pipeline_handles_it`).
 
 **The wrapper failed correct pipelines.** Another tester (a model) passed `signal.signal` as a spawn pool's initializer, which could not pickle the wrapper, and used the keyword `signalnum`.
 It now has the original's name and parameters (`test_signal_function_keeps_its_parameters_and_can_be_pickled`).
 
-**Open.** The same tester set SIGTERM to `SIG_IGN`, which is not wrapped, so a subprocess that handled the signal left a partial output (`known/ignored_sigterm_hides_partial_output.py`).
-A handler in its place would change what subprocesses inherit. Time ran out before an attempt.
+**`SIG_IGN` and compiled handlers.** The same tester set SIGTERM to `SIG_IGN`, which is not wrapped, so a subprocess that handled the signal left a partial output.
+Each function's process group now has an idle process that blocks all signals, and `/proc` shows whether SIGTERM is pending there
+(`test_group_signal_counts_although_python_does_not_handle_it`). It costs two forks for each child, and a function that ignores SIGTERM to send it to its own group now fails like `kill 0`.
+The wrapper stays, because that process misses a signal to the function's pid. If such a signal meets `SIG_IGN` or a compiled handler, it is as invisible as one that reaches only a subprocess.

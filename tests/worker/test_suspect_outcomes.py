@@ -185,3 +185,31 @@ def test_signal_function_keeps_its_parameters_and_can_be_pickled(install_functio
         signal.signal(signalnum=signal.SIGUSR1, handler=signal.SIG_IGN)
         return {"image": b"", "mask": b""}"""
     assert_jobs_succeed(install_function(body), 1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "statement",
+    ["signal.signal(signal.SIGTERM, signal.SIG_IGN)", "libc.signal(signal.SIGTERM, libc.getpid)"],
+    ids=["ignored", "compiled_handler"],
+)
+def test_group_signal_counts_although_python_does_not_handle_it(install_function, statement):
+    program = (
+        "import os, signal; signal.signal(15, signal.SIG_DFL); "
+        "os.write(1, b'first half,'); os.killpg(0, 15); os.write(1, b'second half')"
+    )
+    body = f"""
+        result = subprocess.run([sys.executable, "-c", {program!r}], stdout=subprocess.PIPE)
+        return {{"image": result.stdout, "mask": b""}}"""
+    header = f"import ctypes, signal, sys\nlibc = ctypes.CDLL(None)\n{statement}"
+    run_jobs(site := install_function(body, header=header), 1)
+    assert not site.list_done_jobs() and "SIGTERM reached" in site.get_failure_messages()[0]
+
+
+def test_function_has_no_child_process_that_it_did_not_start(install_function):
+    body = """
+        subprocess.Popen(["true"])
+        try:
+            while True: os.wait()
+        except ChildProcessError: pass"""
+    assert_jobs_succeed(install_function(body, timeout_s=30), 2)

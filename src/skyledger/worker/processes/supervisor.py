@@ -29,6 +29,7 @@ from typing import NamedTuple
 
 from skyledger.system.file_versions import FileSnapshot
 from skyledger.system.procfs import maximize_oom_score
+from skyledger.worker.processes.group_signals import GroupObserver
 from skyledger.worker.processes.memory import do_descendants_exceed
 from skyledger.worker.processes.writers import find_open_output
 
@@ -130,6 +131,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
     os.setpgrp()
     adopt_orphans()
     SignalFlag.install_handlers()
+    GroupObserver.allocate_pid()
     signal.signal(signal.SIGCHLD, lambda *_: None)
     with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
         os.mkdir(scratch_directory := os.path.join(directory, SCRATCH_NAME))
@@ -148,6 +150,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
             if outcome and outcome.code == 0 and launch.output_names:
                 outcome = outcome._replace(unfinished_output=_finish_writers(launch.output_names, connection))
         finally:
+            GroupObserver.stop_process()
             _kill_descendants()
         send_message(outcome and outcome._replace(was_signalled=SignalFlag.is_set()))
         connection.recv(1)
@@ -189,7 +192,7 @@ def _wait_for_exit(pid: int, max_memory_bytes: int, connection: socket.socket) -
         exited_pid, status, usage = os.wait4(-1, os.WNOHANG)
         if exited_pid == pid:
             return Exit(os.waitstatus_to_exitcode(status), usage.ru_maxrss >> 10)
-        if max_memory_bytes and do_descendants_exceed(os.getpid(), max_memory_bytes):
+        if max_memory_bytes and do_descendants_exceed(os.getpid(), max_memory_bytes, GroupObserver.get_pid()):
             return Exit(-signal.SIGKILL, has_exceeded_memory=True)
         readable, _, _ = select.select(
             [connection.fileno(), signal_reader], [], [], 0 if exited_pid else interval_s

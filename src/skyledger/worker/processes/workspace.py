@@ -14,6 +14,7 @@ from functools import partial, wraps
 from typing import Any
 
 from skyledger.worker.failures import InfrastructureError, ProcessError
+from skyledger.worker.processes.group_signals import GroupObserver
 from skyledger.worker.processes.space import check_free_space
 from skyledger.worker.processes.supervisor import SignalFlag, adopt_orphans, has_children
 
@@ -61,6 +62,7 @@ class Workspace:
     """Create it before the pipeline is imported, and call `start_calls` afterwards."""
 
     def __init__(self) -> None:
+        GroupObserver.start_process()  # Before this process adopts orphans.
         adopt_orphans()
         self._directory = os.getcwd()
         self._mode, self._umask = os.stat(".").st_mode, 0
@@ -98,7 +100,7 @@ class Workspace:
         return self.is_reusable and self._is_directory_unused() and not has_children()
 
     def watch_termination_signal(self) -> None:
-        """Record each SIGTERM, also after the pipeline has installed a handler of its own."""
+        """Record a SIGTERM to this pid, which `GroupObserver` misses, under any Python handler."""
         set_handler = signal.signal
 
         @wraps(set_handler)  # A process pool pickles `signal.signal` by name.
@@ -117,9 +119,8 @@ class Workspace:
 
     def check_faults(self) -> None:
         """Raise `InfrastructureError` if the job may have ignored a failed write, or a terminated process."""
-        if (SignalFlag.is_set() or self._has_signal) and (
-            has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
-        ):
+        has_subprocess = has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
+        if has_subprocess and (SignalFlag.is_set() or self._has_signal or GroupObserver.has_sigterm()):
             self.is_reusable = False
             if SignalFlag.is_set():
                 raise InfrastructureError("a termination signal reached the processes of a job")
