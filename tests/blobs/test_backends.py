@@ -89,6 +89,7 @@ def test_missing_client_library_names_the_extra(monkeypatch):
         open_blob_store("s3://bucket", 1)
 
 
+@pytest.mark.slow
 def test_nodes_do_not_import_the_client_library():
     program = "import sys, skyledger.node.store, skyledger.worker.service; print('botocore' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False\n"

@@ -58,6 +58,7 @@ def run_job(directory, stage, exposure_id, *options, stdin=""):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stage", [FUNCTION, COMMAND])
 def test_outputs_are_written_and_stdout_is_only_json(tmp_path, stage):
     result = run_job(tmp_path, stage, 1, "--json", "--output", "outputs")
@@ -66,18 +67,21 @@ def test_outputs_are_written_and_stdout_is_only_json(tmp_path, stage):
     assert (tmp_path / "outputs/image").read_bytes() == b"rawraw"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stage", [FUNCTION, COMMAND])
 def test_the_debugger_starts_in_the_frame_that_raised(tmp_path, stage):
     result = run_job(tmp_path, stage, 2, "--pdb", stdin="p f'gain is {gain}'\nquit\n")
     assert result.returncode == 1 and "gain is 0" in result.stdout and "ZeroDivisionError" in result.stderr
 
 
+@pytest.mark.slow
 def test_a_wrong_checksum_fails_the_job_before_it_runs(tmp_path):
     result = run_job(tmp_path, FUNCTION, 3)
     assert result.returncode == 1 and "scaling" not in result.stdout
     assert "but column 'checksum' of the exposure table has" in result.stdout
 
 
+@pytest.mark.slow
 def test_a_full_disk_is_reported_without_a_traceback(tmp_path):
     result = run_job(tmp_path, 'command = ["cp", "{external_inputs.raw}", "/dev/full"]', 1)
     assert result.returncode == 1 and "No space left" in result.stderr and "Traceback" not in result.stderr

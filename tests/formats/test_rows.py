@@ -99,6 +99,7 @@ def test_malformed_completion_is_rejected(changes, message):
         validate_completion(replace(COMPLETION, **changes), 4, PIPELINE, False)
 
 
+@pytest.mark.slow
 @settings(max_examples=400, deadline=None, database=None)
 @given(st.sampled_from(["rows", "jobs"]), st.integers(0, 700), st.integers(1, 255))
 def test_corrupted_completion_is_rejected_or_seals(field, index, mask):

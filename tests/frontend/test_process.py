@@ -62,6 +62,7 @@ def has_exited(process):
     return True
 
 
+@pytest.mark.slow
 def test_the_front_end_answers_while_its_store_is_stopped_and_exits_with_it(tmp_path):
     async def run_test():
         async with start_store(tmp_path) as (store, network):
@@ -75,6 +76,7 @@ def test_the_front_end_answers_while_its_store_is_stopped_and_exits_with_it(tmp_
     asyncio.run(run_test())
 
 
+@pytest.mark.slow
 def test_a_store_exits_with_an_error_when_its_front_end_dies(tmp_path):
     async def run_test():
         async with start_store(tmp_path) as (store, _):

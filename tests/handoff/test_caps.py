@@ -15,6 +15,7 @@ def set_cap(config, site, link_mbit_s):
     config.sites[site] = msgspec.structs.replace(config.sites[site], link_mbit_s=link_mbit_s)
 
 
+@pytest.mark.slow
 @for_each_end
 @pytest.mark.parametrize(("store_count", "block_count"), [(3, 20), (12, 1), (12, 25)])
 @simulate_test
@@ -43,6 +44,7 @@ async def test_priorities_apply_and_removing_the_cap_takes_effect(capped_site):
     assert await transfer < 11
 
 
+@pytest.mark.slow
 @for_each_end
 @simulate_test
 async def test_operator_read_shares_the_cap_and_outlasts_the_read_timeout(capped_site):
@@ -59,6 +61,7 @@ async def test_operator_read_shares_the_cap_and_outlasts_the_read_timeout(capped
     assert handoff_s < 50
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("failed_count", "max_duration_s"), [(1, 24), (3, 80)])
 @simulate_test
 async def test_cap_holds_without_the_arbiter_and_the_registry(failed_count, max_duration_s):

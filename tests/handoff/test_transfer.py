@@ -117,6 +117,7 @@ async def test_silent_replica_costs_one_silence_timeout():
         await asyncio.sleep(1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_detour_faster", [True, False])
 @simulate_test
 async def test_detour_is_kept_only_if_it_is_faster(is_detour_faster):

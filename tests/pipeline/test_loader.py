@@ -145,6 +145,7 @@ def test_main_module_does_not_import_from_the_working_directory(tmp_path):
     assert result.returncode == 2 and "is neither installed nor in" in result.stderr
 
 
+@pytest.mark.slow
 def test_new_version_reloads_every_module_of_the_package(tmp_path):
     (tmp_path / "survey/stages.py").write_text("from . import constants\nraise ValueError(constants.GAIN)")
     config = StageSpec(("image",), function="survey.stages:run")

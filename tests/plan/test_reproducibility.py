@@ -45,10 +45,12 @@ def plan():
     return build_spiral_plan()
 
 
+@pytest.mark.slow
 def test_expansion_has_a_fixed_digest(plan):
     assert digests.compute_expansion_digest(decode_plan(encode_plan(plan))) == EXPECTED_DIGEST
 
 
+@pytest.mark.slow
 def test_expansion_is_identical_without_simd_extensions(plan):
     extensions = np.show_config(mode="dicts")["SIMD Extensions"].get("found", [])
     environment = os.environ | {"NPY_DISABLE_CPU_FEATURES": " ".join(extensions), "OPENBLAS_NUM_THREADS": "1"}

@@ -5,6 +5,7 @@ import pytest
 from tests.raft.simulator import run_seed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("topology", "seed_count"), [("3", 30), ("5", 15), ("3x3", 10)])
 def test_random_faults_preserve_safety_and_liveness(topology, seed_count):
     counts = sum((run_seed(topology, seed) for seed in range(seed_count)), Counter())

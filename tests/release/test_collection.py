@@ -62,6 +62,7 @@ def test_crossmatch_in_either_direction_equals_brute_force(lsdb, location, objec
         assert sorted(zip(pairs["flux_a"], pairs["flux_b"], strict=True)) == expected
 
 
+@pytest.mark.slow
 def test_dependent_table_joins_on_object_id(lsdb, location, objects):
     forced = lsdb.open_catalog(f"{location}/tables/forced", margin_cache=f"{location}/margins/forced")
     options = {"left_on": "object_id", "right_on": "object_id", "suffix_method": "overlapping_columns"}

@@ -22,6 +22,7 @@ def run_command(campaign, monkeypatch, capsys):
     return run_main
 
 
+@pytest.mark.slow
 def test_check_publish_export_and_verify(run_command, tmp_path):
     directory = tmp_path / "release"
     assert run_command("release", "export", "--output", directory)[0] == 1

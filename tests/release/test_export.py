@@ -117,6 +117,7 @@ def test_corrupt_pack_fails_the_export_and_leaves_nothing(campaign, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.slow
 def test_export_removes_the_files_of_a_killed_export(campaign, tmp_path):
     (tmp_path / ".release.partial/contents").mkdir(parents=True)
     (tmp_path / ".release.partial/contents/plan.bin").write_text("truncated")

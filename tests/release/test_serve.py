@@ -149,6 +149,7 @@ def search_leaf(contents, query, read_sizes, row_cache=None):
     return b"".join(votable.encode_table(result.header, result.batches))
 
 
+@pytest.mark.slow
 def test_wide_catalog_is_read_by_column(tmp_path):
     generator = np.random.default_rng(0)
     ra, dec = compute_positions(np.full(2000, 77_777), 9, *generator.random((2, 2000)))
@@ -273,6 +274,7 @@ def test_urls_are_those_of_the_proxy(intact_release, public_url, headers, expect
         assert requests.get(url, headers=headers).json()["url"] == expected
 
 
+@pytest.mark.slow
 def test_command_reports_a_directory_without_a_release(tmp_path):
     result = run_command("release", "serve", tmp_path, "--port=0", "--processes=1", expected_exit_code=2)
     assert "not an exported release" in result.stderr

@@ -71,6 +71,7 @@ def force_schema(monkeypatch, columns, *, is_converted=True):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_earlier_release", [False, True])
 def test_own_positions_in_some_patches_are_null_in_the_others(
     build_campaign, tmp_path, monkeypatch, is_earlier_release
@@ -99,6 +100,7 @@ def test_catalog_row_in_only_some_patches_is_refused(build_campaign):
     assert campaign.release is None
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("columns", "is_earlier_release"),
     [(LIST_COLUMNS, False), (LIST_COLUMNS, True), (NESTED_LIST_COLUMNS, True), (MAP_COLUMNS, True)],

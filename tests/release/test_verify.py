@@ -117,6 +117,7 @@ def test_removed_row_fails(release_copy, pattern):
     assert_tampering_detected(release_copy)
 
 
+@pytest.mark.slow
 def test_files_of_another_parquet_writer_are_compared_by_value(release_copy, monkeypatch):
     path = find_largest_file(release_copy, "margins/catalog/dataset/*/*/*")
     changed = parquet.encode_table(pq.ParquetFile(path).read()[1:])
@@ -206,6 +207,7 @@ def test_every_catalog_row_is_checked(campaign, column, change, message):
 # The remaining releases have consistent digests: they are what a defect in the cluster would publish.
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
@@ -223,6 +225,7 @@ def test_manifest_of_another_origin_fails(plan, tmp_path, changes, message):
     assert message in get_first_problem(WrongOrigin(plan), tmp_path)
 
 
+@pytest.mark.slow
 def test_unaccepted_input_manifest_fails(plan, tmp_path):
     class StaleInputs(FakeCampaign):
         def make_seal_request(self, record):
@@ -232,6 +235,7 @@ def test_unaccepted_input_manifest_fails(plan, tmp_path):
     assert "input manifest of block" in get_first_problem(StaleInputs(plan), tmp_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("column", "value", "message"),
     [
@@ -253,6 +257,7 @@ def test_wrong_patch_provenance_fails(plan, tmp_path, column, value, message):
     assert message in get_first_problem(WrongProvenance(plan), tmp_path)
 
 
+@pytest.mark.slow
 def test_image_job_that_differs_from_the_plan_fails(plan, tmp_path):
     class WrongDetectors(FakeCampaign):
         def make_image_outcomes(self, block):

@@ -29,6 +29,7 @@ async def list_exclusions(cluster):
     return [entry.details for entry in entries if entry.action == "exclude"]
 
 
+@pytest.mark.slow
 @mock.patch("skyledger.ledger.results.MIN_EMPTIED_PATCHES", 2)
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_catalog_in_radians_is_reported_early_and_refused(cluster: SimulatedCluster) -> None:
@@ -54,6 +55,7 @@ async def test_catalog_in_radians_is_reported_early_and_refused(cluster: Simulat
     assert status.dropped_row_count == cluster.plan.graph.patch_job_count
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_done_job_is_neither_excluded_nor_logged(cluster: SimulatedCluster) -> None:
     cluster.pipeline.failing_jobs = {(1, 0): "truncated raw file"}
@@ -86,6 +88,7 @@ async def test_exclusion_that_loses_to_a_completion_is_reported(cluster: Simulat
     assert await list_exclusions(cluster) == [{"job_count": 0, "unaffected_job_count": 1}]
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=3600), pipeline={"job_seconds": 0.5})
 async def test_exclusion_at_a_silent_site_is_unconfirmed(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -98,6 +98,7 @@ def change_format(directory: Path, release_format: str) -> None:
     regenerate_checksums(directory)
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_reader_serves_a_complete_candidate_under_another_name_and_digest(
     cluster: SimulatedCluster,

@@ -87,6 +87,7 @@ simulate_isolation = simulate_cluster(
 )
 
 
+@pytest.mark.slow
 @simulate_isolation
 async def test_isolated_site_works_on_and_redoes_blocks_of_another_schema(cluster: SimulatedCluster) -> None:
     cluster.monitor.allowed_moves.add(MoveReason.SCHEMA)
@@ -94,12 +95,14 @@ async def test_isolated_site_works_on_and_redoes_blocks_of_another_schema(cluste
     assert MoveReason.SCHEMA in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @simulate_isolation
 async def test_another_order_or_numeric_type_revokes_no_block(cluster: SimulatedCluster) -> None:
     await run_isolated_site(cluster, {"flux": [1], "band": ["r"]}, {"band": ["r"], "flux": [1.5]})
     assert MoveReason.SCHEMA not in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_later_fractions_widen_the_first_shards_integers(cluster: SimulatedCluster) -> None:
     cluster.pipeline.build_columns = lambda job: {"flux": [1]}
@@ -126,6 +129,7 @@ async def test_update_replaces_schemas_on_which_no_shard_agreed(cluster: Simulat
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1, "exclusion_rate": 0.1})
 async def test_types_that_are_equal_in_parquet_revoke_no_block(cluster: SimulatedCluster) -> None:
     cluster.pipeline.build_columns = lambda job: {
@@ -136,6 +140,7 @@ async def test_types_that_are_equal_in_parquet_revoke_no_block(cluster: Simulate
     assert MoveReason.SCHEMA not in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("rule", "schema"), [("P3", CatalogSchema(0, b"", b"")), ("R5", None)])
 def test_invariants_detect_a_registry_that_expects_a_wrong_schema_or_none(monkeypatch, rule, schema):
     @simulate_cluster()

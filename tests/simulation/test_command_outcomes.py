@@ -42,6 +42,7 @@ def record_requests(cluster, method):
     return requests
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_delayed_copies_of_refused_requests_are_refused(cluster):
     client = cluster.operators[LYRA]
@@ -89,6 +90,7 @@ async def test_refused_supersession_keeps_a_concurrent_pause(cluster):
     assert client.change_count == 0
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0)
 async def test_resume_after_the_count_of_done_jobs_refuses_the_supersession(cluster):
     async def resume_and_create(request):
@@ -167,6 +169,7 @@ async def test_discard_limit_covers_the_unreported_jobs_of_a_cut_off_site(cluste
             pytest.fail("the limit was exceeded")
 
 
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_waiting_publication_ends_when_its_campaign_is_superseded(cluster):
     client, plan = cluster.operators[LYRA], build_variant_plan(cluster)
@@ -202,6 +205,7 @@ async def test_cut_off_site_does_not_guess_the_latest_campaign(cluster):
         await publication
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0)
 async def test_repeated_pipeline_update_needs_a_current_copy_and_an_open_campaign(cluster):
     await cluster.submit_campaign()
@@ -237,6 +241,7 @@ async def test_exclusion_during_a_match_holds_and_the_other_results_are_reused(c
     assert (status.excluded_job_count, status.reused_job_count) == (1, status.total_job_count - 1)
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_request_covers_a_job_that_only_the_pipeline_has_excluded(cluster):
     def exclude_job(key):

@@ -84,6 +84,7 @@ async def test_a_broken_site_excludes_nothing(cluster: SimulatedCluster) -> None
     await check_suspension_and_recover(cluster, ExhaustedState.BROKEN_MACHINES)
 
 
+@pytest.mark.slow
 @simulate_cluster(
     policy=Policy(max_excluded_fraction=0.1), pipeline={"job_seconds": 0.1, "exclusion_rate": 0.5}
 )
@@ -130,6 +131,7 @@ async def check_outage_and_failover(cluster: SimulatedCluster) -> None:
     assert list_exclusion_reasons(cluster) == ["on_exhausted: failed 2 times: RuntimeError: no WCS"]
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=create_policy(0.0), pipeline={"job_seconds": 0.1})
 async def test_a_job_that_the_limit_has_withheld_runs_again_before_its_exclusion(
     cluster: SimulatedCluster,
@@ -142,6 +144,7 @@ async def test_a_job_that_the_limit_has_withheld_runs_again_before_its_exclusion
     assert list_exclusion_reasons(cluster) == []
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=create_policy(0.0), pipeline={"job_seconds": 0.1})
 async def test_a_confirmed_failure_above_the_limit_waits_until_that_is_raised(
     cluster: SimulatedCluster,

@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from skyledger.release.trace.prov import build_prov_document
@@ -16,6 +17,7 @@ from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import NORTHMOOR, SITES
 
 
+@pytest.mark.slow
 @mock.patch("skyledger.formats.sealing.ROW_GROUP_JOBS", 2)
 @mock.patch("skyledger.release.trace.extraction.FIRST_READ_BYTES", 8)
 @simulate_cluster(pipeline={"job_seconds": 0.1})

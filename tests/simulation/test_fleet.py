@@ -51,6 +51,7 @@ async def test_a_long_job_survives_a_60_s_cut_with_a_failover_in_it(cluster: Sim
     assert set(cluster.pipeline.start_counts.values()) == {1}
 
 
+@pytest.mark.slow
 @simulate_cluster(**LONG_JOBS)
 async def test_the_job_of_a_killed_worker_gets_no_grace_period(cluster: SimulatedCluster) -> None:
     worker, _ = await start_long_job(cluster)
@@ -59,6 +60,7 @@ async def test_the_job_of_a_killed_worker_gets_no_grace_period(cluster: Simulate
     assert count_starts_of_first_job(cluster) == 2
 
 
+@pytest.mark.slow
 @simulate_cluster(**LONG_JOBS)
 async def test_a_job_survives_the_loss_of_its_front_end_and_the_leader(cluster: SimulatedCluster) -> None:
     _, front_end = await start_long_job(cluster)
@@ -69,6 +71,7 @@ async def test_a_job_survives_the_loss_of_its_front_end_and_the_leader(cluster: 
     assert set(cluster.pipeline.start_counts.values()) == {1}
 
 
+@pytest.mark.slow
 @simulate_cluster(**LONG_JOBS)
 async def test_heartbeats_do_not_reach_the_leader(cluster: SimulatedCluster) -> None:
     await start_long_job(cluster)
@@ -79,6 +82,7 @@ async def test_heartbeats_do_not_reach_the_leader(cluster: SimulatedCluster) -> 
     assert not any(event.request.polls for event in events if event.method is RELAY_POLLS)
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(), pipeline={"job_seconds": 0.2})
 async def test_workers_leave_a_front_end_that_cannot_reach_the_leader(cluster: SimulatedCluster) -> None:
     cluster.add_worker(LYRA, 4)
@@ -93,6 +97,7 @@ async def test_workers_leave_a_front_end_that_cannot_reach_the_leader(cluster: S
     await cluster.wait_for_acceptance()
 
 
+@pytest.mark.slow
 @simulate_cluster(**LONG_JOBS)
 async def test_an_idle_worker_stays_known_after_a_failed_report(cluster: SimulatedCluster) -> None:
     with mock.patch("skyledger.worker.service.Poller", wraps=Poller) as create_poller:
@@ -106,6 +111,7 @@ async def test_an_idle_worker_stays_known_after_a_failed_report(cluster: Simulat
     assert await count_workers(cluster) == 1
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 5})
 async def test_only_the_worker_repeats_a_report_whose_result_is_unknown(cluster: SimulatedCluster) -> None:
     cluster.add_worker(LYRA, 1)

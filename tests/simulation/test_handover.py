@@ -196,6 +196,7 @@ def drop_large_segments(cluster, host):
     cluster.fabric.max_segment_bytes[host.name] = 2500
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_finite_capacity", [False, pytest.param(True, marks=SLOW)])
 @pytest.mark.parametrize("group", ["registry_group", pytest.param("ledger_group", marks=SLOW)])
 @pytest.mark.parametrize(

@@ -58,6 +58,7 @@ async def publish_campaign(cluster):
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(store_count=2, shares=ONLY_LYRA, **SMALL_CLUSTER | {"pipeline": {"job_seconds": 0.5}})
 async def test_status_shows_the_repair_of_unaccepted_done_jobs(cluster):
     await start_campaign(cluster, 1)
@@ -78,6 +79,7 @@ async def test_status_shows_the_repair_of_unaccepted_done_jobs(cluster):
     assert any(map(stores[0].disk.has_intact_copy, packs))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("replaced_disk_count", [1, 2])
 def test_report_that_follows_a_repair_commits_only_with_all_copies(replaced_disk_count):
     @simulate_cluster(store_count=2, shares=ONLY_LYRA, **SMALL_CLUSTER)
@@ -162,6 +164,7 @@ def test_file_deleted_from_site_storage_just_after_publication_is_restored(kind)
         run_test()
 
 
+@pytest.mark.slow
 @simulate_cluster(**SMALL_CLUSTER)
 async def test_ledger_lists_the_replicas_that_publication_has_made(cluster):
     await cluster.submit_campaign()
@@ -226,6 +229,7 @@ async def test_copies_on_a_store_that_the_leader_no_longer_hears_are_replaced(cl
     await cluster.wait_for_repairs()
 
 
+@pytest.mark.slow
 def test_copies_that_a_worker_had_to_put_on_one_host_are_repaired():
     config = Settings().build_cluster_config()
     config.sites[LYRA] = replace(config.sites[LYRA], stores=("a.invalid:1", "a.invalid:2", "b.invalid:1"))

@@ -35,6 +35,7 @@ async def test_foreign_nodes_exit_without_a_write(cluster: SimulatedCluster) -> 
     assert list(map(read_files, hosts)) == expected_files
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("node_count", [1, 2])
 def test_foreign_node_that_starts_in_isolation_raises_no_term(node_count):
     async def run_script(cluster: SimulatedCluster) -> None:

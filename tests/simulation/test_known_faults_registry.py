@@ -39,6 +39,7 @@ async def test_status_equals_a_recount_after_retries_and_a_power_loss(cluster: S
     assert (cause.cause, cause.retrying_job_count) == ("RuntimeError: no flat", 0)
 
 
+@pytest.mark.slow
 @simulate_cluster(
     policy=Policy(max_attempts=20), pipeline={"job_seconds": 0.01, "failing_jobs": {(1, 0): "x" * 2000}}
 )

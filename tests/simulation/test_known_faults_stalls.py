@@ -91,6 +91,7 @@ async def test_a_stalled_worker_keeps_its_results_and_recovers(cluster: Simulate
     assert set(cluster.pipeline.start_counts.values()) == {1}
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=1, pipeline={"job_seconds": 0.1})
 async def test_a_site_whose_workers_cannot_read_the_plan_says_so(cluster: SimulatedCluster) -> None:
     refuse_calls(cluster, READ_RANGES)
@@ -116,6 +117,7 @@ async def test_the_last_job_is_copied_if_it_hangs_across_a_failover(cluster: Sim
     await cluster.wait_for_acceptance()
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(), shares=ONLY_LYRA)
 async def test_a_long_registry_outage_is_not_a_fault_of_its_workers(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -122,6 +122,7 @@ async def test_no_leader_reuses_a_lease_id_that_a_cancellation_could_name(cluste
     assert len(set(lease_ids)) == len(lease_ids)
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, pipeline={"job_seconds": 100})
 async def test_a_worker_exits_at_its_time_limit_and_frees_its_jobs(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -88,6 +88,7 @@ async def test_finish_estimate_with_slow_patch_jobs(cluster: SimulatedCluster) -
     assert estimates_s == pytest.approx([get_time() - started_at] * len(estimates_s), rel=0.2)
 
 
+@pytest.mark.slow
 def test_stall_invariant_rejects_a_problem_of_the_wrong_kind() -> None:
     async def run_script(cluster: SimulatedCluster) -> None:
         await cluster.submit_campaign()

@@ -110,6 +110,7 @@ async def test_a_cut_off_site_keeps_working_with_a_frozen_view(cluster: Simulate
     assert (await cluster.operators[LYRA].get_status()).sites[LYRA].refused_job_count == 0
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=60), worker_count=1, pipeline={"job_seconds": 0.8})
 async def test_a_frozen_view_survives_a_failover(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster, done_job_count=1)
@@ -173,6 +174,7 @@ async def test_a_site_without_workers_gives_its_blocks_away(cluster: SimulatedCl
     assert MoveReason.FENCE not in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(
     policy=Policy(fence_after_s=2, reassign="on_demand"), shares=(1, 0, 1), pipeline={"job_seconds": 0.1}
 )
@@ -191,6 +193,7 @@ async def test_sites_that_wait_for_a_silent_site_take_its_blocks(cluster: Simula
     assert cluster.campaign.records[border.block].epoch > border.epoch
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_failovers", [False, True])
 def test_silence_adds_up_across_faults_of_the_other_sites(has_failovers: bool) -> None:
     async def run_script(cluster: SimulatedCluster) -> None:

@@ -26,6 +26,7 @@ from tests.simulation.settings import LYRA, SITES
 FAILING_JOBS = {(1, 0): "no astrometric solution", (7, 1): "no flat field", (20, 0): "truncated raw file"}
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(max_attempts=3), pipeline={"job_seconds": 0.2, "failing_jobs": FAILING_JOBS})
 async def test_jobs_that_always_fail_refuse_the_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -124,6 +125,7 @@ async def test_refusal_names_every_lost_manifest(cluster: SimulatedCluster) -> N
     assert refusal.value.is_permanent and cluster.campaign.release is None
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_another_store_builds_the_release_if_the_first_is_killed(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -201,6 +203,7 @@ async def test_refused_transfers_restart_no_build_or_audit(cluster: SimulatedClu
     assert sum(event.kind == "request" and event.method is BUILD_RELEASE for event in events) == 1
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.01})
 async def test_an_operator_cannot_choose_the_root_digest(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -127,6 +127,7 @@ async def test_a_store_that_starts_on_an_empty_full_disk_waits(cluster: Simulate
     assert (await cluster.operators[LYRA].get_status()).sites[LYRA].store_count == 2
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_a_copy_lost_between_upload_and_report_is_restored(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -181,6 +182,7 @@ async def test_a_plan_lost_during_a_partition_is_fetched_again(cluster: Simulate
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_a_repeated_report_is_a_duplicate(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

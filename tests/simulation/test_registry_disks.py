@@ -49,6 +49,7 @@ def test_campaign_is_published_while_a_registry_disk_hangs(role):
     run_cluster(run_script, Settings(liveness_timeout_s=30.0))
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_idle_leader_with_a_hung_disk_steps_down(cluster: SimulatedCluster) -> None:
     await asyncio.sleep(8)

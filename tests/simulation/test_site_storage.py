@@ -162,6 +162,7 @@ async def test_late_writes_and_abandoned_temporary_files_are_deleted(cluster: Si
     assert [disk.read_file(path) for path in paths] == [b"", None]
 
 
+@pytest.mark.slow
 @simulate_cluster(**AT_LYRA)
 async def test_path_that_is_not_shared_is_never_used(cluster: SimulatedCluster) -> None:
     filesystem = cluster.filesystems[LYRA]
@@ -206,6 +207,7 @@ async def test_storage_can_change_before_the_first_campaign(cluster: SimulatedCl
     assert count_done_jobs(cluster, LYRA) and not cluster.filesystems[LYRA].disk.paths
 
 
+@pytest.mark.slow
 @simulate_cluster(storage_sites=(LYRA, WESTHAVEN), pipeline=SHORT_JOBS)
 async def test_direct_read_of_corrupt_bytes_fails_and_the_release_still_verifies(
     cluster: SimulatedCluster,
@@ -242,6 +244,7 @@ async def test_corrupt_staged_file_is_not_uploaded(cluster: SimulatedCluster) ->
     assert not any("/.tmp-" in path for path in disk.list_files())
 
 
+@pytest.mark.slow
 @simulate_cluster(storage_sites=SITES, worker_count=0)
 async def test_submit_waits_for_the_marker_with_a_timeout(cluster: SimulatedCluster) -> None:
     operator, config = cluster.operators[LYRA], cluster.settings.build_campaign_config(CAMPAIGN)

@@ -85,6 +85,7 @@ def test_slow_storage_stays_busy_with_a_short_queue_and_no_repeated_write(file_c
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_permits_of_a_lost_worker_expire(cluster: SimulatedCluster) -> None:
     await asyncio.sleep(6)
@@ -97,6 +98,7 @@ async def test_permits_of_a_lost_worker_expire(cluster: SimulatedCluster) -> Non
     assert get_time() - started_at == pytest.approx(PERMIT_TIMEOUT_S, abs=1)
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_throttling_causes_no_repair_and_no_read_through_the_stores(cluster: SimulatedCluster) -> None:
     await asyncio.sleep(6)
@@ -164,6 +166,7 @@ async def test_request_repeats_only_its_throttled_reads(cluster) -> None:
     assert reply == [contents for _, contents in items]
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_worker_that_is_always_throttled_reads_through_the_stores(cluster) -> None:
     _, client, [(file, contents)] = await store_files(cluster, 1)

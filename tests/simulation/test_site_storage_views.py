@@ -126,6 +126,7 @@ def test_host_with_an_old_copy_is_named_and_stores_no_result(
     run_script()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["unmounted", "old_copy"])
 def test_store_confirms_no_write_after_it_lost_the_mount_that_it_shares_with_the_worker(fault: str) -> None:
     @simulate_cluster(**AT_LYRA, worker_count=0)
@@ -170,6 +171,7 @@ def test_store_and_worker_that_switch_to_a_fresh_copy_do_not_confirm_each_other(
     run_script()
 
 
+@pytest.mark.slow
 @simulate_cluster(**AT_LYRA, worker_count=0)
 async def test_rejected_stores_stay_out_of_service_while_the_winner_is_down(
     cluster: SimulatedCluster,
@@ -216,6 +218,7 @@ async def test_storage_that_is_restored_from_a_backup_is_used_and_repaired(clust
     assert not any(map(disk.has_intact_copy, packs))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("store_count", [2, 3])
 def test_stores_that_all_disagree_stay_out_of_service_until_they_agree(store_count: int) -> None:
     @simulate_cluster(**AT_LYRA, store_count=store_count, worker_count=0)

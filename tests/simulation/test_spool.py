@@ -54,6 +54,7 @@ async def finish_without_loss(cluster):
     assert MoveReason.LOSS not in list_move_reasons(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(**OPTIONS)
 async def test_followers_hold_the_rows_until_their_block_is_accepted(cluster):
     await spool_without_sealing(cluster)
@@ -103,6 +104,7 @@ async def wipe_a_holder_before_the_report(cluster):
     await finish_without_loss(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_mutated", [False, True])
 @pytest.mark.parametrize(
     ("script", "mutation"),
@@ -116,6 +118,7 @@ def test_wiped_holder_loses_no_done_job(script, mutation, is_mutated):
         run_cluster(script, Settings(liveness_timeout_s=30.0, **OPTIONS))
 
 
+@pytest.mark.slow
 @simulate_cluster(**OPTIONS)
 async def test_running_node_repairs_corrupt_and_deleted_files(cluster):
     await spool_without_sealing(cluster)

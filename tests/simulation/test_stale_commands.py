@@ -52,6 +52,7 @@ async def test_an_operator_reads_each_acknowledged_command(cluster: SimulatedClu
         assert (await operator.get_status()).sites[LYRA].drain
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.01})
 async def test_publishers_with_different_audit_logs_return_one_release(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -75,6 +76,7 @@ async def test_cancel_needs_confirmation_for_a_campaign_that_the_site_lacks(
     assert not cluster.campaign.is_cancelled
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_a_cut_off_site_cannot_confirm_a_pipeline_version(cluster: SimulatedCluster) -> None:
     pipeline = cluster.plan.pipeline

@@ -35,6 +35,7 @@ async def finish_without_problems(cluster: SimulatedCluster) -> None:
     assert (await cluster.operators[LYRA].get_status()).problems == []
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0, pipeline=SHORT_JOBS)
 async def test_missing_workers_and_stores_are_problems(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
@@ -50,6 +51,7 @@ async def test_missing_workers_and_stores_are_problems(cluster: SimulatedCluster
     await finish_without_problems(cluster)
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=3600), pipeline=SHORT_JOBS)
 async def test_an_isolated_site_is_a_problem_on_both_sides(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign(site=NORTHMOOR)
@@ -60,6 +62,7 @@ async def test_an_isolated_site_is_a_problem_on_both_sides(cluster: SimulatedClu
     await finish_without_problems(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("target", "behavior", "expected_parts"),
     [
@@ -92,6 +95,7 @@ async def test_jobs_that_outlast_the_stall_timeout_are_no_problem(cluster: Simul
         await asyncio.sleep(0.5)
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0)
 async def test_nodes_that_start_on_a_hung_disk_are_named(cluster: SimulatedCluster) -> None:
     async def wait_for_names(expected: list[str]) -> None:

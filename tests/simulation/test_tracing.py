@@ -25,6 +25,7 @@ from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 
 
+@pytest.mark.slow
 @mock.patch("skyledger.formats.sealing.ROW_GROUP_JOBS", 2)
 @mock.patch("skyledger.release.trace.extraction.FIRST_READ_BYTES", 8)
 @simulate_cluster(pipeline={"job_seconds": 0.1})
@@ -70,6 +71,7 @@ async def test_every_done_jobs_output_is_readable_in_a_blocked_campaign(cluster:
         await copy_output(client, output._replace(record=replace(output.record, sha256=bytes(32))), file)
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1}, policy=Policy())  # A fence would copy the files.
 async def test_commands_do_not_wait_for_the_stores_of_a_stale_site(cluster: SimulatedCluster) -> None:
     async def download_catalogs(client: OperatorClient) -> None:

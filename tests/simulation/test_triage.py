@@ -66,6 +66,7 @@ async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: Simu
     assert sum(record.seal.excluded_job_count for record in records.blocks if record.seal) == 1
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=Policy(fence_after_s=3600))
 async def test_isolated_site_pauses_itself_across_a_failover(cluster: SimulatedCluster) -> None:
     await start_campaign(cluster)
@@ -110,6 +111,7 @@ async def test_paused_site_without_workers_keeps_its_done_jobs(cluster: Simulate
     assert (await operator.get_status()).sites[LYRA].refused_job_count == 0
 
 
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_sealed_block_without_a_receipt_shows_its_age_and_cause(cluster: SimulatedCluster) -> None:
     cluster.fabric.refusals.append((lambda event: event.method is OFFER_BLOCK, ErrorCode.UNAVAILABLE))

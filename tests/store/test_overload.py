@@ -41,6 +41,7 @@ def refuse_calls(cluster, stores, code, duration_s=30):
     asyncio.get_running_loop().call_later(duration_s, cluster.fabric.refusals.clear)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("code", [ErrorCode.OVERLOADED, ErrorCode.EXPIRED])
 @simulate_test
 async def test_overload_causes_no_failover_search_or_repair(code):

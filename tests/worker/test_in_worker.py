@@ -47,6 +47,7 @@ def assert_jobs_succeed(site, job_count):
     assert not any(b"wrong process" in contents for contents in site.files.values())
 
 
+@pytest.mark.slow
 def test_job_that_computes_in_an_executor_stays_in_the_worker(install_statement):
     statement = "await asyncio.get_running_loop().run_in_executor(EXECUTOR, sum, [1])"
     header = "import concurrent.futures; EXECUTOR = concurrent.futures.ThreadPoolExecutor()"
@@ -71,6 +72,7 @@ async def run_batch(batch):
     assert_jobs_succeed(install_statement("pass", is_in_worker=False, header=header, **keys), 1)
 
 
+@pytest.mark.slow
 def test_job_that_only_reads_files_runs_in_the_worker(install_statement):
     directory = os.getcwd()
     assert_jobs_succeed(install_statement("pathlib.Path(__file__).read_text()", is_in_worker=True), 5)
@@ -105,6 +107,7 @@ def test_worker_with_credentials_uses_a_child(install_statement, monkeypatch):
     assert_jobs_succeed(install_statement("pass", is_in_worker=False), 1)
 
 
+@pytest.mark.slow
 def test_result_is_discarded_if_the_code_changed_during_the_job(install_statement):
     site = install_statement("os.utime(__file__, (0, 0))", is_in_worker=True)
     run_jobs(site, 1)
@@ -153,6 +156,7 @@ def test_campaign_with_an_equal_plan_loads_the_pipeline_again(install_statement)
     assert first is repeated and first is not successor
 
 
+@pytest.mark.slow
 def test_jobs_that_end_together_share_a_check_of_the_code(install_statement):
     site = install_statement("await asyncio.sleep(0.4)", is_in_worker=True)
 
@@ -166,6 +170,7 @@ def test_jobs_that_end_together_share_a_check_of_the_code(install_statement):
     assert len(site.list_done_jobs()) == 189 and 3 < check.call_count < 60
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("in_worker", [False, True])
 def test_job_that_cancels_its_own_task_fails(install_statement, in_worker):
     statement = "asyncio.current_task().cancel(); await asyncio.sleep(1)"

@@ -41,6 +41,7 @@ def assert_jobs_succeed(site, job_count):
     assert site.list_done_jobs() == list(range(job_count))
 
 
+@pytest.mark.slow
 def test_shared_child_has_its_own_process_group_in_the_session_of_its_worker(install_function):
     assert_jobs_succeed(
         install_function(
@@ -102,6 +103,7 @@ def test_job_leaves_no_process(install_function, tmp_path, definition):
     assert site.list_done_jobs() == [0, 1, 2, 3]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("statement", "process_count"),
     [
@@ -120,6 +122,7 @@ def test_child_is_reused_unless_a_job_leaves_work_running(
     assert len(list(tmp_path.glob("*.pid"))) == process_count
 
 
+@pytest.mark.slow
 def test_child_of_an_async_patch_function_is_reused(install_function, tmp_path):
     site = install_function("(DIRECTORY / f'{os.getpid()}.pid').touch()", "async def", stage="patch")
     run_jobs(site, 3, PATCH_BLOCK, slot_count=1)
@@ -169,6 +172,7 @@ def test_job_keeps_the_files_of_its_import(install_function):
     assert_jobs_succeed(install_function("assert os.path.exists(FILE.name)", header=header), 5)
 
 
+@pytest.mark.slow
 @parametrize_definitions
 def test_job_gets_only_its_own_credentials(install_function, monkeypatch, definition):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "site-secret")
@@ -320,6 +324,7 @@ def test_library_is_imported_after_the_statement_that_configures_it(
     assert_jobs_succeed(install_function(body, imports=f"import sensor\n{statement}\nimport sensor.model"), 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("statement", ["from lens import GAIN", "import lens\nGAIN = lens.GAIN"])
 def test_value_is_read_before_a_later_library_replaces_it(install_function, tmp_path, monkeypatch, statement):
     (library_directory := tmp_path / "site-packages").mkdir()

@@ -77,6 +77,7 @@ def test_process_that_leaks_is_replaced(install_statement, monkeypatch):
     assert 2 < max(int(leak_count) for _, leak_count in read_records()) < 7
 
 
+@pytest.mark.slow
 def test_job_that_holds_the_interpreter_lock_can_be_cancelled(install_statement):
     async def run_leases():
         async with site.start_worker(1):
@@ -91,6 +92,7 @@ def test_job_that_holds_the_interpreter_lock_can_be_cancelled(install_statement)
     assert site.list_done_jobs() == [9] and not site.failures
 
 
+@pytest.mark.slow
 def test_running_job_finishes_when_every_process_gets_sigterm(install_statement):
     async def drain_worker():
         drain = asyncio.Event()

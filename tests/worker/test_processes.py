@@ -123,6 +123,7 @@ def read_log(site, cause):
     return site.files[failure.log].decode()
 
 
+@pytest.mark.slow
 def test_placeholders_stay_text_and_the_log_is_an_output(install_script):
     text = "$(touch x); 'a b' {site} *"
     site = install_script(
@@ -138,6 +139,7 @@ def test_placeholders_stay_text_and_the_log_is_an_output(install_script):
     assert json.loads(description)["parameters"]["limit"] == "Infinity"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("argument", "expected"),
     [
@@ -182,6 +184,7 @@ def test_each_kind_of_bad_command_fails_only_its_own_job(install_script):
     assert {(item.worker, item.pipeline_version) for item in site.failures} == {(site.polls[0].worker, "1.0")}
 
 
+@pytest.mark.slow
 def test_cancelled_lease_kills_its_processes(install_script, tmp_path, temporary_directory):
     async def cancel_job():
         async with site.start_worker(1):
@@ -215,6 +218,7 @@ def test_killed_worker_leaves_no_process_and_no_file(tmp_path, temporary_directo
     asyncio.run(wait_until(lambda: not list(temporary_directory.iterdir()), 30))
 
 
+@pytest.mark.slow
 def test_result_of_a_script_that_changed_is_not_recorded(install_script):
     site = install_script('touch image mask; echo "# edited" >> "$0"')
     run_images(site, [0, 1, 2])
@@ -222,6 +226,7 @@ def test_result_of_a_script_that_changed_is_not_recorded(install_script):
     assert site.polls[-1].pipeline_version is None
 
 
+@pytest.mark.slow
 def test_unusable_temporary_directory_uses_no_attempt(install_script, monkeypatch, tmp_path, caplog):
     monkeypatch.setattr("skyledger.worker.processes.inspection.inspect_function", import_inline_function)
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
@@ -263,6 +268,7 @@ def test_timeout_in_uninterruptible_sleep_is_a_fault_of_the_infrastructure(insta
     assert names_infrastructure_fault(list_causes(site)[0])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("script", "expected"), [("sleep 100", True), ("while :; do :; done", False)])
 def test_timeout_counts_against_a_job_only_while_it_computes(install_script, script, expected):
     site = install_script(script, timeout_s=1)

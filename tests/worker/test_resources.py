@@ -73,6 +73,7 @@ def test_job_above_its_limit_asks_for_more_memory_and_fails_at_the_maximum(insta
     assert "exceeded its memory limit of 0.1 GB" in failure.message
 
 
+@pytest.mark.slow
 def test_job_gets_its_threads_and_its_usage_is_recorded(install_pipeline):
     site = install_pipeline(SOURCE)
     job = list_detectors(site).index(1)

@@ -178,6 +178,7 @@ def test_signal_counts_although_the_pipeline_handles_it(install_function, tmp_pa
     assert path.exists() and not site.list_done_jobs()
 
 
+@pytest.mark.slow
 def test_signal_function_keeps_its_parameters_and_can_be_pickled(install_function):
     body = """
         import pickle, signal

@@ -87,6 +87,7 @@ def test_pipeline_runs_only_while_the_reloaded_cluster_file_allows_it(install_pi
     run_simulation(allow_pipeline())
 
 
+@pytest.mark.slow
 def test_drain_is_reported_at_once(install_pipeline):
     """Otherwise a preemption's SIGKILL may come first, and count as a lost attempt."""
 
