@@ -5,4 +5,9 @@ Every worker refused the version, because the script was not part of it. 8314353
 
 **Cause** (from the code). Since 219b8b6 an absolute path is made relative only under the process's own pipeline directory, so workers find the script and the submitter does not.
 
-**Open** (`known/absolute_script_path_prevents_load.py`). Time ran out before an attempt. The submitter should also remove each site's `pipeline_path`.
+**Fix.** A script that the end of any absolute path names joins the stage's `reachable_scripts`, which a worker accepts if its copy is equal.
+Removing each site's `pipeline_path` would miss the worker option `--pipeline-path`.
+
+**Test.** `test_absolute_path_under_a_sites_directory_names_the_submitted_script` in `tests/pipeline/test_reachable_scripts.py`.
+
+**Cost.** If a parameter has `/opt/site/setup.sh`, a change to the pipeline's own `setup.sh` reruns the stage.

@@ -15,8 +15,7 @@
 
 All but the last row are code digest version 4. Stored digests keep their rules.
 
-**What cannot be closed.** A command is not watched as it runs, so a script stays uncovered if its whole name comes from a file
-outside the digest, such as an external input. The same holds for what a function's subprocess loads, and for data files. These ways to watch a command were considered:
+**Limit.** A command is not watched as it runs, so only parsing finds its scripts (see the sixth round). These ways to watch a command were considered:
 
 - A view of only the covered files. bash continues after a failed `source`, which would give another silent wrong result, and Python resolves links out of the view.
 - inotify does not say who opened a file, so a backup or `grep` would fail jobs.
@@ -64,4 +63,15 @@ In data, `*.sh` and `flat*` still name nothing, since `*.py` in a project's sett
 | A covered tree with 730 subdirectories made `submit` take 30 s, and slowed every image job | Each word was matched in each subdirectory | A directory that only data names is searched only if it has a script when the pipeline is loaded, or 1,000 entries. A word with a data file's suffix is skipped |
 | `/opt/telescope/ingest.py` in a row, or a site's `setup.sh` in a variable, counted as the pipeline's script of that name | Leading components were removed from any path | An absolute path is not shortened, unless it is under the pipeline's directory. `{root}/flat.sh` is not absolute |
 
-Testing whether the absolute path exists would make the digest vary by machine. A script that data names only by its path in a container must therefore be listed in `files`.
+Testing whether the absolute path exists would make the digest vary by machine.
+
+**Sixth round.** A name from a file outside the digest, or from a pattern in settings, cannot be guessed. `submit` now asks instead whether the code runs any name that it has read
+(`pipeline/shell_commands.py`, `pipeline/python_commands.py`). If so, `StageSpec.reachable_scripts` binds every script of that language in the directory.
+They are apart from `code_digest`, so that a site may lack one or add its own; such a difference enters its environment digest.
+Also, a `#` after an escaped quote, or within nested or multi-line quotes, was taken for a comment, which hid the rest of the line from both digests.
+
+- **Test.** `tests/pipeline/test_reachable_scripts.py`, and the former expected failure in `tests/worker/test_uncovered_code.py`.
+- **Cost.** A stored field, and one more search for each stage at each load. Such a stage runs again after a change to a script that it never runs, until `unchecked_inputs` lists it.
+  The analysis ignores control flow: it flags 33 of 170 shell scripts of a Debian system, most of which use `eval` or run a program that they looked up.
+- **Wrong guess.** A first version took `case` patterns such as `*/*)` for commands, and flagged 59.
+- **Remaining limit.** A script that a compiled program, a library or another language selects by data must be in `files`. A site's own script is compared only when a worker loads the version.

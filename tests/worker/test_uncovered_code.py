@@ -10,7 +10,7 @@ from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresCon
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline
 from skyledger.plan.builder import build_plan
 from skyledger.registry.failures import names_infrastructure_fault
-from tests.worker.site import FakeSite, wait_until
+from tests.worker.site import IMAGE_BLOCK, FakeSite, wait_until
 from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
 
 HEADER = "import contextlib; NAME = 'r_dnab'[::-1]"  # Parsing cannot find this name.
@@ -74,3 +74,26 @@ def test_script_that_a_row_names_must_be_declared(install_function, tmp_path, ar
         assert site.list_done_jobs() == [0]
     else:
         assert MESSAGE.replace("loads", "row names") in site.get_failure_messages()[0]
+
+
+@pytest.mark.slow
+def test_changed_script_whose_name_comes_from_an_outside_file_gives_no_result(
+    install_function, tmp_path, tmp_path_factory
+):
+    async def run_job():
+        async with site.start_worker(1):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until(
+                lambda: site.completions or site.failures or any(poll.problem for poll in site.polls)
+            )
+
+    script = tmp_path / "steps/calibrate.sh"
+    script.parent.mkdir()
+    script.write_text("printf 'submitted code' > image")
+    (list_path := tmp_path_factory.mktemp("site") / "steps.txt").write_text(str(script))
+    (tmp_path / "stage.sh").write_text(f"xargs sh < {list_path}; touch mask")
+    site = install_function("pass", function=None, command=("sh", "{pipeline}/stage.sh"))
+    script.write_text("printf 'changed code' > image")
+    uvloop.run(run_job())
+    assert not site.completions
+    assert any("calibrate.sh" in str(poll.problem) for poll in site.polls)

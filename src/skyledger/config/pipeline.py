@@ -88,9 +88,10 @@ class StageConfig(Section, frozen=True):
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
             raise ValueError(f"max_memory_gb = {self.max_memory_gb:g} requires a memory_gb of at most that")
         for item in self.unchecked_inputs:
-            if not item.startswith(("/", "row.", "env.")):
+            if not item.startswith(("/", "{pipeline}/", "row.", "env.")):
                 raise ValueError(
-                    f'unchecked_inputs: {item!r} must be an absolute path, "row.COLUMN" or "env.NAME"'
+                    f'unchecked_inputs: {item!r} must be an absolute path, "{{pipeline}}/PATH", '
+                    '"row.COLUMN" or "env.NAME"'
                 )
         _validate_tables(self.build_spec())
 

@@ -8,8 +8,15 @@ from itertools import pairwise
 from pathlib import Path
 
 _SHELL_SHEBANG = re.compile(r"#!.*(?<!c)sh\b")
-_TOKEN = re.compile(
+SHELL_TOKEN = re.compile(
     r"""(?s)#[^\n]*|(?:\\.|"(?:\\.|[^"\\])*"|'[^']*'|[^\s;&|<>()"'\\])+|&?[<>]+&?|&&|\|\||;;|[;&|()\n]"""
+)
+# Group 1 has no comment: a `#!` line, an escaped character or quoted text. Nor is the `#2` of `run #2` one,
+# or a `#` that precedes a quote and another command, since it may be within nested or multi-line quotes.
+_COMMENT = re.compile(
+    r"""(^#!.*|\\.|\$'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*"|'[^'\n]*')"""
+    r"""|^#.*|^[^\S\n]+#(?!\d).*|[^\S\n]#(?!\d|[^"'\n]{0,256}["'][)"' ]*[;&|]).*""",
+    re.MULTILINE,
 )
 _DIRECTORY_CHANGE = re.compile(r"\b(?:cd|pushd|popd)\b")
 _COMPUTED_PATH = re.compile(r"[^(`]*\$[\w{][^(`]*")  # A substituted command may run a script.
@@ -53,9 +60,13 @@ def is_shell_script(path: Path, text: str) -> bool:
     return path.suffix in (".sh", ".bash", ".zsh", ".ksh") or bool(_SHELL_SHEBANG.match(text))
 
 
+def remove_comments(text: str) -> str:
+    return _COMMENT.sub(r"\1", text)
+
+
 def mask_generated_paths(text: str) -> str:
     """Replace each computed path that the script must have overwritten with `*`, which names no script."""
-    tokens = _TOKEN.findall(text)
+    tokens = SHELL_TOKEN.findall(text)
     words = list(map(_normalize_token, tokens))
     indexes = _find_generated_tokens(tokens, words)
     masked_words = {words[index] for index in indexes}
@@ -67,7 +78,7 @@ def mask_generated_paths(text: str) -> str:
             if uses <= indexes and {words[other] for other in uses} == {f"${match[1]}"}:
                 indexes.add(index)
     replacements = ("*" if index in indexes else token for index, token in enumerate(tokens))
-    return _TOKEN.sub(lambda _: next(replacements), text)
+    return SHELL_TOKEN.sub(lambda _: next(replacements), text)
 
 
 def _find_generated_tokens(tokens: list[str], words: list[str]) -> set[int]:

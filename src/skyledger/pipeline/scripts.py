@@ -13,7 +13,7 @@ from itertools import islice
 from pathlib import Path
 
 from skyledger.pipeline import imports
-from skyledger.pipeline.generated_scripts import is_shell_script, mask_generated_paths
+from skyledger.pipeline.generated_scripts import is_shell_script, mask_generated_paths, remove_comments
 from skyledger.system.errors import InputError
 
 MAX_SCRIPT_BYTES = 1 << 20
@@ -23,8 +23,6 @@ _SCRIPT_SUFFIX = re.compile(rf"\.(?:{'|'.join(suffix[1:] for suffix in _SCRIPT_S
 _INSTALLATION_MARKERS = ("pyvenv.cfg", "conda-meta")
 _WORD = re.compile(r"[\w./+@*-]{1,255}")
 _LETTER = re.compile(r"[^\W\deE]")  # A number may have an exponent.
-# Group 1 is quoted text, which has no comment. Nor is the `#2` of an unquoted `run #2` one.
-_COMMENT = re.compile(r"""((?<!\\)"(?:\\.|[^"\\\n])*"|'[^'\n]*')|^#.*|\s#(?!\d).*""", re.MULTILINE)
 _EXPANSION = re.compile(r"\$\([^()]*\)|`[^`]*`|\$\{(?!\w+\})[^{}]*\}")  # The innermost, if they are nested.
 _DEFAULT_VALUE = re.compile(r"\$\{\w+:?[-=]((?:[^{}]|\{\w+\})*)\}")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\d|\w+)")
@@ -60,21 +58,26 @@ def _is_pipeline_file(path: Path, directory: Path) -> bool:
         return False
     name = path.relative_to(directory)
     return not (
-        any(part.startswith(".") or part in imports.LIBRARY_DIRECTORIES for part in name.parts)
-        or any(
-            (directory / item / marker).exists()
-            for item in name.parents[:-1]
-            for marker in _INSTALLATION_MARKERS
-        )
+        any(part.startswith(".") for part in name.parts)
+        or any(is_installation(directory / item) for item in name.parents[:-1])
+    )
+
+
+def is_installation(directory: Path) -> bool:
+    return directory.name in imports.LIBRARY_DIRECTORIES or any(
+        os.path.exists(directory / marker) for marker in _INSTALLATION_MARKERS
     )
 
 
 class ScriptFinder:
     """A *word* is a glob pattern, with `*` for each part that is known only when a job runs."""
 
-    def __init__(self, directory: Path, function_modules: set[Path]) -> None:
-        """The imports of `function_modules` are also checked while a job runs, so fewer are assumed."""
-        self._function_modules = function_modules
+    def __init__(self, directory: Path, function_modules: set[Path], *, is_relocated: bool = False) -> None:
+        """The imports of `function_modules` are also checked while a job runs, so fewer are assumed.
+
+        With `is_relocated`, the start of any absolute path may be a site's copy of `directory`.
+        """
+        self._function_modules, self._is_relocated = function_modules, is_relocated
         self.paths: set[Path] = set()
         self._directory, self._real_directory = directory, os.path.realpath(directory)
         self._module_patterns: set[str] = set()
@@ -110,7 +113,7 @@ class ScriptFinder:
 
     def add_shell_text(self, text: str, parent: Path) -> None:
         """`text` is a command line, or a script of the directory `parent` in any language but Python."""
-        text = re.sub("""["']""", "", _COMMENT.sub(r"\1", text))
+        text = re.sub("""["']""", "", remove_comments(text))
         text += "\n" + _DEFAULT_VALUE.sub(r"\1", text)
         while _EXPANSION.search(text):  # A substituted command may run a script too.
             commands = [
@@ -137,7 +140,7 @@ class ScriptFinder:
             entries = [path for directory in searched for path in _list_entries(directory)]
             markers = {path.name + "/" * path.is_dir() for path in entries if not path.suffix}
             for path in [path for path, text in unread.items() if _can_name_script(text, markers)]:
-                words |= list_data_words(_COMMENT.sub(r"\1", unread.pop(path)))
+                words |= list_data_words(remove_comments(unread.pop(path)))
             names = {path.name for path in entries}
             candidates = {  # A table has too many words for a call of `glob` each.
                 word
@@ -151,7 +154,11 @@ class ScriptFinder:
                         self.add_file(path)
 
     def _remove_directory(self, word: str) -> str:
-        return remove_directory(word, [self._real_directory])
+        word = remove_directory(word, [self._real_directory])
+        if self._is_relocated and word.startswith("/") and Path(word).suffix in ("", *_SCRIPT_SUFFIXES):
+            names = (str(Path(word).relative_to(parent)) for parent in reversed(Path(word).parents))
+            return next((name for name in names if any(_match_word(name, [self._directory]))), word)
+        return word
 
     def _add_words(self, words: set[str], sourced_words: set[str], parent: Path, text: str) -> set[Path]:
         """Return the directories that `text` may add to Python's search path."""

@@ -3,6 +3,7 @@
 import hashlib
 import importlib.util
 import math
+import os
 from collections.abc import Iterable, Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from itertools import chain
@@ -12,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from skyledger.config.command import expand_placeholders
-from skyledger.pipeline import imports
+from skyledger.pipeline import imports, reachable_scripts
 from skyledger.pipeline.command_files import (
     find_command_paths,
     list_files,
@@ -65,6 +66,10 @@ def _pin_stages(spec: PipelineSpec, directory: Path) -> PipelineSpec:
         stages[key] = replace(
             spec.stages[key], code_digest=_hash_files(code), files_digest=_hash_files(declared_files)
         )
+        if spec.code_digest_version >= 4:
+            covered = {*code.values(), *declared_files.values()}
+            digests = _hash_reachable_scripts(spec, key, covered, directory)
+            stages[key] = replace(stages[key], reachable_scripts=digests)
         modules.update(stage_modules)
         files += scripts
         if stage.environment and not (stage.environment.startswith("/") or ":" in stage.environment):
@@ -152,6 +157,60 @@ def _list_referenced_scripts(
     return tuple(sorted(str(path.relative_to(directory)) for path in finder.paths - covered - modules))
 
 
+def _hash_reachable_scripts(
+    spec: PipelineSpec, key: str, covered: set[Path], directory: Path
+) -> dict[str, str]:
+    """Return `StageSpec.reachable_scripts` for a stage with the `covered` files."""
+    finder, modules = _search_scripts(spec, key, covered, directory, (), is_relocated=True)
+    paths = _add_read_scripts(spec, key, finder, covered, modules, directory)
+    return reachable_scripts.hash_scripts(paths, directory)
+
+
+def _add_read_scripts(
+    spec: PipelineSpec,
+    key: str,
+    finder: ScriptFinder,
+    covered: set[Path],
+    modules: set[Path],
+    directory: Path,
+) -> set[Path]:
+    """Add the scripts that a name from data can select to `finder`, and return its uncovered ones."""
+    # A correction of the other stage must not run this one again.
+    entry_points = {
+        path
+        for other in spec.stages.keys() - {key}
+        for path in _find_files(spec, [other], (), (), directory).values()
+        if not spec.stages[other].command
+        or path.name in map(os.path.basename, spec.stages[other].command or ())
+    }
+    languages: set[str] = set()
+    while new := reachable_scripts.find_read_languages(spec, key, finder.paths, modules) - languages:
+        languages |= new
+        paths = set(reachable_scripts.list_scripts(spec, key, directory, new)) - entry_points
+        if len(paths - covered) > (limit := reachable_scripts.MAX_REACHABLE_SCRIPT_COUNT):
+            raise InputError(reachable_scripts.describe_excess(key, f"{limit:,} scripts"))
+        for path in paths:
+            finder.add_file(path)
+    return {
+        path
+        for path in finder.paths - covered - modules
+        if not spec.stages[key].is_unchecked_script(str(path.relative_to(directory)))
+    }
+
+
+def describe_site_scripts(spec: PipelineSpec, key: str, directory: Path | None) -> list[str]:
+    """Return a line for each reachable script that only this site has, or that only it lacks."""
+    if directory is None or spec.code_digest_version < 4:
+        return []
+    submitted = spec.stages[key].reachable_scripts
+    covered = set(chain(*find_stage_files(spec, key, directory)))
+    covered -= {directory / item.environment for item in spec.stages.values() if item.environment}
+    digests = _hash_reachable_scripts(spec, key, covered, directory)
+    return [f"script {name} {digest}" for name, digest in digests.items() if name not in submitted] + [
+        f"script {name} is absent" for name in submitted if not os.path.isfile(directory / name)
+    ]
+
+
 def find_script_directories(spec: PipelineSpec, key: str, covered: set[Path], directory: Path) -> set[Path]:
     """Return the directories to which a command with the `covered` files may append a name from a row."""
     values = _list_variable_values(spec.stages[key], covered, directory)
@@ -159,14 +218,20 @@ def find_script_directories(spec: PipelineSpec, key: str, covered: set[Path], di
 
 
 def _search_scripts(
-    spec: PipelineSpec, key: str, covered: set[Path], directory: Path, site_values: Iterable[str]
+    spec: PipelineSpec,
+    key: str,
+    covered: set[Path],
+    directory: Path,
+    site_values: Iterable[str],
+    *,
+    is_relocated: bool = False,
 ) -> tuple[ScriptFinder, set[Path]]:
     """Return the finished search, and the stage's modules."""
     stage = spec.stages[key]
     modules = set(_find_stage_modules(spec, key, directory).values())
     if stage.command is None:
         modules.update(_find_files(spec, [key], (), (), directory).values())
-    finder = ScriptFinder(directory, modules)
+    finder = ScriptFinder(directory, modules, is_relocated=is_relocated)
     # A site may install a package without the directory, so it must not need files there.
     finder.paths |= {path for path in modules if path.parent != directory}
     for path in covered:
@@ -198,7 +263,11 @@ def check_site_scripts(spec: PipelineSpec, code: "InstalledCode", directory: Pat
             paths -= {directory / item.environment for item in spec.stages.values() if item.environment}
             values = _list_variable_values(stage, paths, directory)
             names = _list_referenced_scripts(spec, key, paths, directory, values)
-            paths.update(directory / name for name in names)
+            paths.update(
+                directory / name
+                for name in names
+                if not (name in stage.reachable_scripts or stage.is_unchecked_script(name))
+            )
             if extra_paths := paths - set(code.files.values()):
                 raise CodeMismatchError(
                     f"pipeline.{key} can load {min(extra_paths)}, which is not part of pipeline version "
@@ -255,9 +324,13 @@ class InstalledCode:
         parents = _add_ancestors(
             {path.parent for path in files.values()} | whole_directories, self._directory
         )
-        snapshot = FileSnapshot(map(str, [*files.values(), *parents]))
+        scripts = self._list_reachable_scripts()
+        snapshot = FileSnapshot(map(str, [*files.values(), *parents, *scripts]))
+        self._verify_reachable_scripts()
         directories = DirectorySnapshot(files.values(), parents, whole_directories)
-        changed_path = self._snapshot.find_changed_path(map(str, self.files.values()))
+        changed_path = self._snapshot.find_changed_path(
+            str(path) for path in [*self.files.values(), *scripts] if self._snapshot.versions.get(str(path))
+        )
         is_verified = self._snapshot.versions and files == self.files and not changed_path
         if not is_verified and (digest := _hash_files(files)) != self._spec.code_digest:
             raise CodeMismatchError(
@@ -277,6 +350,18 @@ class InstalledCode:
                 + describe_wal_database(files.values(), whole_directories & {changed_directory})
             )
         self.files, self._snapshot, self._directories = files, snapshot, directories
+
+    def _list_reachable_scripts(self) -> list[Path]:
+        names = (name for stage in self._spec.stages.values() for name in stage.reachable_scripts)
+        return [self._directory / name for name in names] if self._directory else []
+
+    def _verify_reachable_scripts(self) -> None:
+        try:
+            for key, stage in self._spec.stages.items():
+                if self._directory:
+                    reachable_scripts.verify_scripts(key, stage.reachable_scripts, self._directory)
+        except InputError as error:
+            raise CodeMismatchError(str(error)) from error
 
 
 def _list_whole_directories(spec: PipelineSpec, directory: Path | None) -> set[Path]:

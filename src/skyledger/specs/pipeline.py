@@ -75,8 +75,11 @@ class StageSpec(StoredMap, frozen=True):
     # True saves an async function up to 0.5 ms of CPU time per job, but its crash then ends the worker.
     # Set it for thousands of jobs per second that write no file. See journal/attempt-isolation.md.
     in_worker: Annotated[bool, AddedIn(3)] = False
-    # Absolute paths, "row.COLUMN" and "env.NAME" whose changes a successor disregards (R18.1, R18.3).
+    # Absolute paths, "row.COLUMN" and "env.NAME" whose changes a successor disregards (R18.1, R18.3),
+    # and each "{pipeline}/PATH" that `reachable_scripts` omits.
     unchecked_inputs: Annotated[tuple[str, ...], AddedIn(4)] = ()
+    # The SHA-256 of each further script that a name from data may select, by its relative path.
+    reachable_scripts: Annotated[dict[str, str], AddedIn(4)] = {}
 
     @property
     def is_batch(self) -> bool:
@@ -127,6 +130,9 @@ class StageSpec(StoredMap, frozen=True):
                 )
             types[match[1]] = match[2]
         return types
+
+    def is_unchecked_script(self, name: str) -> bool:
+        return any(map(PurePosixPath("{pipeline}", name).is_relative_to, self.unchecked_inputs))
 
     def get_file_name(self, name: str) -> str:
         return self.file_names.get(name, name)

@@ -20,6 +20,7 @@ _IGNORED_FIELDS = frozenset(
         "version",
         "reuse_environments",
         "unchecked_inputs",
+        "reachable_scripts",
         "in_worker",
         *STAGE_NAMES,
         *_LIMIT_FIELDS,
@@ -108,6 +109,10 @@ def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageN
         differences.append("code")
     if _is_split(earlier) and pipeline.stages[stage].files_digest != earlier.stages[stage].files_digest:
         differences.append("files")
+    spec = pipeline.stages[stage]
+    changed_scripts = spec.reachable_scripts.items() ^ earlier.stages[stage].reachable_scripts.items()
+    if names := [name for name, _ in changed_scripts if not spec.is_unchecked_script(name)]:
+        differences.append(f"script {min(names)}")
     return differences
 
 

@@ -21,7 +21,7 @@ from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
 from skyledger.pipeline.environment.mounts import read_mount
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.imports import parse_nodes
-from skyledger.pipeline.versions import find_code_files, find_stage_files
+from skyledger.pipeline.versions import describe_site_scripts, find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
 
 MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
@@ -39,6 +39,7 @@ class DataFinder:
     def __init__(self, spec: PipelineSpec, stage_name: str, directory: Path | None) -> None:
         self._stage, parameters = spec.stages[stage_name], spec.get_parameters(stage_name)
         self._directory = directory
+        self._script_lines = describe_site_scripts(spec, stage_name, directory)
         stage_paths = [path for paths in find_stage_files(spec, stage_name, directory) for path in paths]
         modules = [path for path in find_code_files(spec, directory).values() if path.suffix == ".py"]
         self._code_paths = set(map(os.path.realpath, stage_paths + modules))
@@ -76,7 +77,7 @@ class DataFinder:
         names |= self._find_literal_paths()
         required_paths = set(names)
         names |= {path: str(path) for items in values.values() for path in _resolve_paths(items)}
-        descriptions = {}
+        descriptions = {str(self._directory): self._script_lines} if self._script_lines else {}
         for root, name in names.items():
             if _SYSTEM_PATH.match(str(root)) or _OUTPUT_NAME.search(root.name) or self._is_unchecked(root):
                 continue
@@ -84,7 +85,7 @@ class DataFinder:
                 root,
                 partial(self._describe_root, root, name, software_paths, is_required=root in required_paths),
             ):
-                descriptions[str(root)] = lines
+                descriptions[str(root)] = [*descriptions.get(str(root), ()), *lines]
         return descriptions
 
     def _describe_root(

@@ -8,12 +8,12 @@ from string import Template
 from typing import TypeGuard
 
 from skyledger.pipeline.environment.variables import find_variable_names, select_substituted_variables
+from skyledger.pipeline.generated_scripts import remove_comments
 from skyledger.pipeline.imports import parse_imports, parse_nodes
 
 MAX_WHOLLY_SCANNED_MODULES = 32
 _WORD = re.compile(r"[\w./+@~-]{1,255}")
 _SHELL_WORD = re.compile(r"[\w./+@~${}-]+")
-_COMMENT = re.compile(r"(?:^|\s)#(?!!).*", re.MULTILINE)
 _ASSIGNMENT = re.compile(r"""\b(\w+)=["']?(/[\w./+@-]+)""")
 _IMPORT = r"(?:from +(\w[\w.]*) +import +\(?\s*(\w*)|import +(\w[\w., ]*))"
 _IMPORT_LINE = re.compile(rf"\n[ \t]*{_IMPORT}")
@@ -72,13 +72,13 @@ def list_words(text: str) -> set[str]:
 
 def list_setting_words(text: str) -> set[str]:
     """Omit the comments and numbers of a settings file, and all of a binary file."""
-    words = set() if "\0" in text else list_words(_COMMENT.sub("", text))
+    words = set() if "\0" in text else list_words(remove_comments(text))
     return {word for word in words if not word.lstrip("+-.")[:1].isdigit()}
 
 
 def parse_shell_text(text: str) -> References:
     """`text` is a command line, or a script in any language but Python."""
-    variable_names = find_variable_names(text := _COMMENT.sub("", text))
+    variable_names = find_variable_names(text := remove_comments(text))
     text = _substitute_variables(text)
     for name, value in _ASSIGNMENT.findall(text):
         text = value.join(re.split(rf"\${name}\b|\$\{{{name}\}}", text))

@@ -1,0 +1,187 @@
+"""A script that a stage selects by data is bound to the version, although no covered file names it."""
+
+import shutil
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from skyledger.pipeline.environment.digests import measure_environments
+from skyledger.pipeline.loader import verify_pipeline
+from skyledger.pipeline.versions import CodeMismatchError, pin_pipeline
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
+from skyledger.specs.reuse import Origin, ReuseSpec
+
+FILES = {
+    "steps/flat.sh": "",
+    "steps/bias.py": "",
+    "steps/measure": "#!/usr/bin/perl",
+    "patch.sh": "",
+    "README.md": "Run steps/flat.sh",
+    "tests/check.sh": "",
+    "test_stage.py": "",
+    "venv/pyvenv.cfg": "",
+    "venv/bin/setup.sh": "",
+}
+SHELL, PYTHON, EXECUTABLE = {"steps/flat.sh"}, {"steps/bias.py"}, {"steps/measure"}
+ALL = SHELL | PYTHON | EXECUTABLE
+READER = "xargs sh < /site/steps.txt"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    for name, text in FILES.items():
+        (path := tmp_path / "checkout" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    (tmp_path / "checkout/steps/measure").chmod(0o755)
+    return tmp_path / "checkout"
+
+
+def pin_stage(directory, source, name="stage.sh", arguments=(), **keys):
+    (directory / name).write_text(source)
+    command = ("sh" if name.endswith(".sh") else "{python}", f"{{pipeline}}/{name}", *arguments)
+    patch = StageSpec(("coadd",), command=("sh", "{pipeline}/patch.sh"))
+    return pin_pipeline(PipelineSpec("1", StageSpec(("image",), command=command, **keys), patch), directory)
+
+
+def verify_code(spec, directory):
+    return verify_pipeline(spec, spec.list_permissions(), directory).code
+
+
+def list_differences(spec, earlier):
+    return ReuseSpec((), ()).list_differences(spec, Origin("dr1", earlier), "image")
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        (READER, SHELL),
+        ('"$(cat x)" image', EXECUTABLE),
+        ('name=$(head -1 "$1"); source "$dir/$name"', SHELL),
+        ('while read -r step; do\n  python3 -u "$HERE/$step"\ndone < "$1"', PYTHON),
+        ('for step in `cat "$1"`; do timeout 60 bash -e $step; done', SHELL),
+        ('mapfile -t steps < "$1"; for step in "${steps[@]}"; do "$PYTHON" "$step"; done', PYTHON),
+        ('steps=($(<"$1")); srun -n 1 "./${steps[0]}"', EXECUTABLE),
+        ('run() { sh "$1"; }\nrun "$(jq -r .step "$1")"', SHELL),
+        ('run() { echo "$@"; "$@"; }\nrun sh "$(cat x)"', SHELL),
+        ('cat "$1" | xargs -I{} sh "$HERE/{}"', SHELL),
+        ('find "$HERE" -newer x -exec sh {} \\;', SHELL),
+        ('while read line; do eval "$line"; done < "$1"', ALL),
+        ('sh -c "$(cat x)"', ALL),
+        ('grep -v skip "$1" | sh', ALL),
+        ('. /site/steps.conf; sh "$STEP"', SHELL),
+        ('step=$(basename "$(cat x)"); . "$ROOT/${step:-none}"', SHELL),
+        ('. "$SITE_SETUP"; "$SWARP" $(cat list) -c "$(dirname "$0")/swarp.conf"', set()),
+        ('eval "$(conda shell.bash hook)"; exec python "$@"', set()),
+        ('case $1 in /*|*/*) :;; "$(cat x)") :;; esac; find . -type f | xargs', set()),
+        ('case $1 in a) :;; *) sh "$(cat x)";; esac', SHELL),
+        ('case $1 in a) :;; esac; sh "$(cat x)"', SHELL),
+        ('options="-e -x"; bash $options "$(cat x)"', SHELL),
+        ('root=$(cat x); "$root/bin/sex" "$(cat y)"; /opt/bin/$root', set()),
+        ("n=$(wc -l < x); (( $n > 1 )) && [[ -e x && $n ]] && srun -n $n swarp; timeout $n sex", set()),
+        ("gain=$(cat x)\ncat > sex.conf <<EOF\n$gain 2\nEOF\nsex -c sex.conf", set()),
+        ('run() { "$@" || exit; }\nrun swarp $(cat list); ls | xargs -n 1 gzip', set()),
+        ('cat x | python -c "import sys"; python - <<EOF\nprint(1)\nEOF\n', set()),
+        ('SEX=$(command -v sex || which source-extractor); $SEX x; files=($(ls)); echo "$files"', set()),
+        ('name=$(cat x); echo true > "$WORK/$name"; sh "$WORK/$name"', set()),
+        ('case "$(cat x)" in\n  a) echo a;;\n  *) echo b;;\nesac; cat x | awk "{print}" > y 2>&1', set()),
+    ],
+)
+def test_shell_script_reaches_the_scripts_of_the_language_that_it_selects(directory, source, expected):
+    assert set(pin_stage(directory, source).image.reachable_scripts) == expected
+
+
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        ("for line in open(path):\n subprocess.run(['sh', line.strip()])", SHELL),
+        ("name = Path(path).read_text()\nsubprocess.run([sys.executable, HERE / name])", PYTHON),
+        ("runpy.run_path(json.load(file)['step'])", PYTHON),
+        ("for path in HERE.glob(pattern):\n exec(path.read_text())", PYTHON),
+        ("os.system(f'bash {HERE}/{header.read()} > image')", SHELL),
+        ("os.system('bash %s' % yaml.safe_load(file)['step'])", SHELL),
+        ("def run(*words):\n subprocess.run(list(map(str, words)))\nrun(open(x).readline())", EXECUTABLE),
+        ("def run(*words):\n subprocess.run([str(word) for word in words])\nrun('sex', json.load(x))", set()),
+        ("command = ['swarp'] + open(x).read().split()\nsubprocess.run(command)", set()),
+        ("subprocess.run([os.environ['SWARP'], *json.load(file)])", set()),
+        ("subprocess.run([sys.executable, '-c', 'pass', json.load(file)])", set()),
+        ("def run(job):\n print(job)\nrun(json.load(file))", set()),
+    ],
+)
+def test_python_script_reaches_the_scripts_of_the_language_that_it_selects(directory, source, expected):
+    assert set(pin_stage(directory, source, "stage.py").image.reachable_scripts) == expected
+
+
+def test_pattern_in_a_parameter_reaches_scripts(directory):
+    source, keys = 'for step in $HERE/$1; do sh "$step"; done', {"arguments": ("{parameters.steps}",)}
+    assert (
+        set(pin_stage(directory, source, parameters={"steps": "f*"}, **keys).image.reachable_scripts) == SHELL
+    )
+    assert not pin_stage(directory, source, parameters={"steps": "none"}, **keys).image.reachable_scripts
+
+
+def test_changed_script_is_refused_unless_it_is_unchecked(directory):
+    specs = [pin_stage(directory, READER, unchecked_inputs=item) for item in [(), ("{pipeline}/steps",)]]
+    running_code = verify_code(specs[0], directory)
+    (directory / "steps/flat.sh").write_text("echo changed")
+    with pytest.raises(CodeMismatchError, match=r'"\{pipeline\}/steps/flat\.sh" in unchecked_inputs'):
+        verify_code(specs[0], directory)
+    verify_code(specs[1], directory)
+    time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
+    (directory / "steps/flat.sh").write_text("")
+    with pytest.raises(CodeMismatchError, match="was rewritten"):
+        running_code.verify_digest()
+
+
+def test_only_a_reachable_script_prevents_reuse(directory):
+    earlier = pin_stage(directory, READER)
+    for name in FILES.keys() - SHELL:
+        (directory / name).write_text(f"{FILES[name]}\n")
+    assert list_differences(pin_stage(directory, READER), earlier) == []
+    (directory / "steps/flat.sh").write_text("echo changed")
+    assert list_differences(pin_stage(directory, READER), earlier) == ["script steps/flat.sh"]
+    assert (
+        list_differences(pin_stage(directory, READER, unchecked_inputs=("{pipeline}/steps",)), earlier) == []
+    )
+
+
+def test_site_may_add_or_lack_a_script_which_changes_its_environment(directory):
+    def measure_digest():
+        verify_code(spec, directory)
+        return measure_environments(spec, directory)[0].digest
+
+    spec = pin_stage(directory, READER)
+    digests = [measure_digest()]
+    for text in ("sbatch a", "sbatch b"):
+        (directory / "pilot.sh").write_text(text)
+        digests.append(measure_digest())
+    (directory / "steps/flat.sh").unlink()
+    assert len({*digests, measure_digest()} - {""}) == 4
+
+
+@pytest.mark.parametrize("is_in_code", [False, True])
+def test_absolute_path_under_a_sites_directory_names_the_submitted_script(directory, is_in_code):
+    path = (installed := directory.parent / "installed") / "steps/flat.sh"
+    spec = pin_stage(directory, f"sh {path}" if is_in_code else 'sh "$1"')
+    if not is_in_code:
+        spec = pin_pipeline(replace(spec, parameters={"step": str(path)}), directory)
+    shutil.copytree(directory, installed)
+    verify_code(spec, installed)
+    path.write_text("echo changed")
+    with pytest.raises(CodeMismatchError, match=r"flat\.sh"):
+        verify_code(spec, installed)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        r"echo it\'s ' # a'",
+        r'echo \\"a # b"',
+        r"echo $'it\'s # a'",
+        r"echo a\ # b",
+        'echo "$(echo "a # b")"',
+        'echo "a\nb # c"',
+    ],
+)
+def test_number_sign_in_a_word_starts_no_comment(directory, line):
+    assert pin_stage(directory, f"{line}; . $HERE/steps/flat.sh").image.files == ("steps/flat.sh",)
