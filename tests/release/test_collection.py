@@ -134,3 +134,16 @@ def test_table_without_a_lossless_common_type_is_refused(table_campaign):
 
     with pytest.raises(ReleaseRefusedError, match=r"table 'forced' has no common schema.*visit: int64"):
         asyncio.run(publish_release(MixedTypes(table_campaign.plan)))
+
+
+def test_empty_table_opens_with_its_margin(lsdb, table_campaign, tmp_path):
+    class EmptyTable(TableCampaign):
+        def make_forced_table(self, patch, catalog):
+            return catalog[:0]
+
+    directory = (campaign := EmptyTable(table_campaign.plan)).publish_and_export(tmp_path / "release")
+    assert verify_release(directory).problems == []
+    with serve_release(campaign) as url:
+        for location in (directory, url):
+            forced = lsdb.open_catalog(f"{location}/tables/forced", margin_cache=f"{location}/margins/forced")
+            assert forced.compute().empty

@@ -172,6 +172,7 @@ async def _build_catalog_documents(
                 if name not in tables
             },
             has_uniform_statistics=True,
+            has_empty_margins=True,
         )
         return documents | {SETTINGS_PATH: layout.encode_json(settings)}
 

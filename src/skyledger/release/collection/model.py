@@ -38,6 +38,7 @@ class CollectionSettings(StoredMap, frozen=True):
     # The file name suffixes of the other published outputs. The default is ".bin".
     output_suffixes: dict[str, str] = {}
     has_uniform_statistics: bool = False  # True from release format 4. See `Table.statistics_columns`.
+    has_empty_margins: bool = False  # True from release format 4: a table without rows has a margin too.
 
     def format_output_path(self, name: str, patch: int) -> str:
         """Return the path of a published output, unless it is a leaf in an archive."""
@@ -81,7 +82,7 @@ class Table:
 
     @property
     def has_margin(self) -> bool:
-        return bool(self.settings.margin_arcsec and len(self.leaves))
+        return bool(self.settings.margin_arcsec and (len(self.leaves) or self.settings.has_empty_margins))
 
     @cached_property
     def margin_cells(self) -> CellList:
