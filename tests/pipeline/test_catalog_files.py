@@ -111,3 +111,13 @@ def test_variable_length_arrays_are_lists(tmp_path, file_format):
 def test_source_extractor_catalog_without_detections_is_empty(tmp_path):
     (tmp_path / "catalog").write_text("#   1 ALPHA_J2000 RA [deg]\n#   2 DELTA_J2000 Dec [deg]\n")
     assert read_catalog(tmp_path / "catalog").num_rows == 0
+
+
+def test_equinox_column_is_checked_unless_the_positions_name_theirs(tmp_path):
+    (path := tmp_path / "catalog").write_text("ALPHA_J2000,DELTA_J2000,equinox\n1,2,1950\n")
+    assert read_catalog(path).num_rows == 1
+    path.write_text("ra,dec,epoch\n1,2,1950\n")
+    assert read_catalog(path).num_rows == 1
+    path.write_text("ra,dec,equinox\n1,2,1950\n")
+    with pytest.raises(ValueError, match="equinox 1950"):
+        read_catalog(path)

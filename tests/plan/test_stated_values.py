@@ -37,6 +37,10 @@ def load_table(tmp_path_factory):
         ("id,RA (turns),Dec (deg)\n1,0.5,20\n", "unknown unit 'turns'"),
         ("id,RA (deg),Dec (deg)\n1,10:30:00,20:00:00\n", "states degrees"),
         ("id,RA (B1950),Dec (B1950)\n1,150,20\n", "B1950"),
+        ("id,ra,dec,EQUINOX\n1,150,20,2000\n2,151,20,1950.0\n", "equinox 1950.0"),
+        ("id,ra,dec,radesys\n1,150,20,FK4\n", "frame 'FK4'"),
+        ({"id": [1], "ra": [150], "dec": [20], "RADECSYS": ["FK5"], "equinox": [1975.0]}, "equinox 1975"),
+        ("id,ra,dec,epoch\n1,150,20,B1950\n2,151,20,2000\n", "equinox B1950"),
         ("ccdExposureId,ccd,ra,dec\n11,1,150,20\n12,2,150,20\n", "must be its pointing"),
         ({"id": np.float32([2**24 + 1]), "ra": [150], "dec": [20]}, "may have been rounded"),
     ],
@@ -110,3 +114,15 @@ def test_unambiguous_positions_are_accepted(load_table, text):
 def test_detectors_written_as_floats_keep_their_numbers(load_table, texts):
     survey = load_table("id,ccd,ra,dec\n1,{},150,20\n1,{},151,20\n".format(*texts))
     assert survey.camera.detector_numbers == (5, 7)
+
+
+@pytest.mark.parametrize(
+    "contents",
+    [
+        "id,ra,dec,equinox,radesys\n1,150,20,J2000,FK5\n2,151,20,2016.5,ICRS\n3,152,20,-9999,\n",
+        "id,ra,dec,epoch\n1,150,20,1950.0\n2,151,20,1953.7\n3,152,20,2016\n",
+        "id,RAJ2000,DEJ2000,equinox\n1,150,20,1950\n2,151,20,1950\n3,152,20,1950\n",
+    ],
+)
+def test_columns_that_state_no_other_frame_are_accepted(load_table, contents):
+    assert len(load_table(contents).exposures) == 3

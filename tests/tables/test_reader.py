@@ -224,6 +224,16 @@ def test_declared_equinox_is_checked(path, file_format):
         read_file(path)
 
 
+@pytest.mark.parametrize("file_format", ["fits", "ascii.ecsv", "parquet"])
+def test_epoch_keyword_is_an_equinox_only_if_it_is_a_standard_one(path, file_format):
+    for meta in ({"EPOCH": 2016.0}, {"EPOCH": 1950.0, "EQUINOX": 2000.0}):
+        astropy.table.Table(POSITIONS, meta=meta).write(path, format=file_format, overwrite=True)
+        assert read_values(path) == POSITIONS
+    astropy.table.Table(POSITIONS, meta={"EPOCH": 1950.0}).write(path, format=file_format, overwrite=True)
+    with pytest.raises(InputError, match="equinox 1950"):
+        read_file(path)
+
+
 def test_voparquet_frame_is_checked(path):
     header = format_votable(extra='<COOSYS ID="system" system="eq_FK4"/>')
     pq.write_table(pa.table(POSITIONS, metadata={"IVOA.VOTable-Parquet.content": header}), path)

@@ -11,7 +11,7 @@ import pyarrow as pa
 from skyledger.pipeline.catalog_types import cast_column, check_cast
 from skyledger.tables.arrow import build_arrow_table
 from skyledger.tables.columns import NULL_TEXTS, Column, Request, normalize_name
-from skyledger.tables.frames import check_position_name
+from skyledger.tables.frames import check_frame_columns, check_position_name
 from skyledger.tables.reader import read_requested_table
 from skyledger.tables.units import is_unit
 
@@ -40,9 +40,10 @@ def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None 
     types = text_types or {}
     text_names = frozenset(name for name in types if types[name] == pa.string())
     table = read_requested_table(Path(path), replace(_REQUEST, text_names=text_names))
-    columns = list(table.columns)
+    columns, position_names = list(table.columns), []
     for name, aliases in _POSITION_NAMES.items():
         matches = next(filter(None, (table.find_columns([alias]) for alias in aliases)), [])
+        position_names += [match.name for match in matches]
         if name not in table.names and len(matches) == 1:
             [match] = matches
             check_position_name(match.name)
@@ -50,6 +51,7 @@ def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None 
                 match.unit if is_unit(match.unit) and not re.fullmatch(r"J?2000[.0]*", match.unit) else ""
             )
             columns[table.names.index(match.name)] = replace(match, name=name, declared_unit=unit)
+    check_frame_columns(table, position_names, reads_epoch=False)  # It may number the images.
     if table.delimiter:
         columns = [
             replace(column, data=_parse_texts(column, types.get(column.name), table.delimiter))

@@ -2,18 +2,59 @@
 
 import re
 from collections.abc import Collection, Mapping
+from itertools import zip_longest
 from typing import Any
 
+from skyledger.tables.columns import Table, clean_value
+
 _FRAME_KEYWORDS = ("RADESYS", "RADECSYS", "EQUINOX")
+FRAME_COLUMN_NAMES = (*_FRAME_KEYWORDS, "EPOCH")
+# EPOCH is the former name of EQUINOX, but more often a date of observation.
+_STANDARD_EQUINOX = re.compile(r"(?i)B?(1855|1875|1900|1950)(\.0*)?")
+_J2000 = re.compile(r"(?i)J?2000([.,]0*)?")
+_MISSING_VALUE = re.compile(r"-.*|0([.,]0*)?|(?i:unknown|indef)")
 _OTHER_FRAME = re.compile(r"(?i)[BJ]?(?<!\d)1[89]\d\d(?!\d)|FK4|galactic|ecliptic|apparent|of date")
 
 
 def check_frame_keywords(*metadata: Mapping[Any, Any]) -> None:
     """The first of `metadata` with a frame applies. FITS keywords survive conversion to other formats."""
     for each in metadata:
-        if values := {str(key).upper(): each[key] for key in each if str(key).upper() in _FRAME_KEYWORDS}:
+        values = {str(key).upper(): each[key] for key in each if str(key).upper() in FRAME_COLUMN_NAMES}
+        if _STANDARD_EQUINOX.fullmatch(epoch := str(values.pop("EPOCH", "")).strip("\"' ")):
+            values.setdefault("EQUINOX", epoch)
+        if values:
             _check_frame(str(values.get("RADESYS") or values.get("RADECSYS") or ""), values.get("EQUINOX"))
             return
+
+
+def check_frame_columns(table: Table, position_names: Collection[str], *, reads_epoch: bool) -> None:
+    """Refuse a row that states another frame, unless the names of the positions state theirs.
+
+    With `reads_epoch`, a column `epoch` counts as the equinox if it has only standard ones.
+    """
+    if all(re.search(r"(?i)ICRS|2000", name) for name in position_names):
+        return
+
+    def read_column(*names: str) -> tuple[list[str], list[str]]:
+        columns = table.find_columns(names)[:1]
+        texts = (str(clean_value(value) or "") for column in columns for value in column.values)
+        return [item.name for item in columns], [
+            "" if _MISSING_VALUE.fullmatch(text) else text for text in texts
+        ]
+
+    frame_names, frames = read_column("RADESYS", "RADECSYS")
+    equinox_names, equinoxes = read_column("EQUINOX")
+    if reads_epoch and not equinox_names:
+        names, epochs = read_column("EPOCH")
+        if all(_STANDARD_EQUINOX.fullmatch(item) or _J2000.fullmatch(item) for item in set(epochs) - {""}):
+            equinox_names, equinoxes = names, epochs
+    for frame, equinox in dict.fromkeys(zip_longest(frames, equinoxes)):
+        if not _is_icrs(frame, equinox):
+            raise ValueError(
+                f"a row has the frame {frame or ''!r} and the equinox {equinox} in the columns "
+                f"{frame_names + equinox_names}; "
+                "convert the positions to ICRS, and rename a column that does not describe them"
+            )
 
 
 def check_position_name(name: str) -> None:
@@ -51,6 +92,6 @@ def _check_frame(frame: str | None, equinox: object) -> None:
 
 def _is_icrs(frame: str | None, equinox: object) -> bool:
     """FK5 at J2000 counts too, since it is within 0.03 arcseconds."""
-    is_j2000 = bool(re.fullmatch(r"(?i)J?2000(\.0*)?", str(equinox or 2000).strip()))
+    is_j2000 = bool(_J2000.fullmatch(str(equinox or 2000).strip()))
     name = (frame or "").strip().upper()
     return name == "ICRS" or (name in ("", "FK5", "EQ_FK5") and is_j2000)

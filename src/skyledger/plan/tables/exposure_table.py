@@ -96,6 +96,7 @@ def read_exposure_table(
     mosaic = camera if camera and camera.detector_count > 1 else None
     columns |= selection.choose_key_columns(table, config, mosaic)
     columns |= selection.choose_position_columns(table, config, columns["id"], is_per_detector=not mosaic)
+    selection.check_frames(table, columns, config)
     for key in ("id", "band", "detector"):  # The plan stores these whatever `keep_columns` is.
         if key in columns:
             table.check_credentials(columns[key])

@@ -11,6 +11,7 @@ from skyledger.plan.camera import Camera
 from skyledger.plan.tables.grouping import varies_within_exposure
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, clean_value, normalize_name
+from skyledger.tables.frames import FRAME_COLUMN_NAMES, check_frame_columns
 from skyledger.tables.reader import read_table
 
 MAX_KEPT_VALUES = 20_000_000  # About 150 MB of plan, which every worker fetches.
@@ -107,6 +108,15 @@ def choose_position_columns(
     for key in ("ra", "dec"):
         table = _prefer_columns(table, key, config, is_preferred)
     return choose_columns(table, ("ra", "dec"), config)
+
+
+def check_frames(table: Table, columns: dict[str, Column], config: ExposuresConfig) -> None:
+    if set(map(normalize_name, table.names)) & set(map(normalize_name, FRAME_COLUMN_NAMES)):
+        frames = read_table(table.path, [*_list_known_names(config), *FRAME_COLUMN_NAMES], config.table)
+        try:
+            check_frame_columns(frames, [columns["ra"].name, columns["dec"].name], reads_epoch=True)
+        except ValueError as error:
+            raise InputError(f"{table.path}: {error}") from error
 
 
 def get_named_column(table: Table, name: str, key: str) -> Column:
