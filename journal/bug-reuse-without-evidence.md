@@ -60,4 +60,8 @@ The fix also caused three faults that 8131c54 lacks.
 | --- | --- | --- |
 | A worker never loaded the pipeline if a parameter named a hung mount | Reading undeclared files had no timeout | After 20 s without a returning system call, the stage has no digest. A limit on the total would cost slow filesystems their reuse |
 | A rotated `token_file` reran all images | The digest had credential files | It omits those that a credential's key names, and private ones with such a name |
-| A raw file that arrives in a parameter's directory reruns all images, although `{row.path}` is declared | The directory's files are in the digest | **Open** (`tests/known_bugs/known/unrelated_file_prevents_reuse.py`). No row names the new file, so it cannot be told from a new flat that jobs find there. `unchecked_inputs` states the difference |
+| A raw file that arrives in a parameter's directory reruns all images, although `{row.path}` is declared | The directory's files are in the digest | None: rerunning is correct, as shown below. `submit` now warns about such a parameter |
+
+**Why an added file must rerun the stage.** Take two stages with equal settings: `{row.path}` is declared, and a parameter names its directory. One reads only its raw file.
+The other also takes the newest flat from that directory. A worker sees the same change in both, a new file that no row names, and reuse would be stale in the second.
+Only the user can tell them apart, with `unchecked_inputs`. `test_undeclared_path_column_reruns_the_image_stage` covers the warning.

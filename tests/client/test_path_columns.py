@@ -12,6 +12,7 @@ from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.specs.reuse import RerunRule
 
 FUNCTION = 'function = "path_column_stage:calibrate"'
+ARCHIVE_STAGE = f'{FUNCTION}\nexternal_inputs.raw.path = "{{row.path}}"\nparameters.archive = "/raw"'
 ID_PATH = "/raw/id"  # With this value, `path` is the id column.
 READ_PATH = 'open(job.row["path"])'
 
@@ -38,6 +39,8 @@ READ_PATH = 'open(job.row["path"])'
         ("n/a", READ_PATH, FUNCTION, False),
         ("/raw/1", READ_PATH, f'{FUNCTION}\nexternal_inputs.raw.path = "{{row.path}}"', False),
         ("/raw/1", READ_PATH, f'{FUNCTION}\nunchecked_inputs = ["row.path"]', False),
+        ("/raw/1", READ_PATH, ARCHIVE_STAGE, False),
+        ("/raw/1", READ_PATH, f'{ARCHIVE_STAGE}\nunchecked_inputs = ["/raw"]', False),
         ("/raw/1", READ_PATH, f'{FUNCTION}\nunchecked_inputs = ["/raw"]', False),
     ],
 )
@@ -77,4 +80,6 @@ def test_undeclared_path_column_reruns_the_image_stage(
     assert raised.value.code == 0
     reuse = client.create_campaign.await_args.args[0].spec.reuse
     assert (reuse.sources[0].rerun, reuse.list_own_rules()) == ((RerunRule("image"),) * is_rerun, ())
-    assert ('unchecked_inputs = ["row.path"]' in capsys.readouterr().err) == is_rerun
+    warnings = capsys.readouterr().err
+    assert ('unchecked_inputs = ["row.path"]' in warnings) == is_rerun
+    assert ("under /raw, which the parameter archive names" in warnings) == (stage == ARCHIVE_STAGE)

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 
 from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.pipeline.command_files import names_whole_directory
@@ -145,7 +146,21 @@ def _list_candidates(
     ]
 
 
+def _describe_named_directories(pipeline: PipelineSpec) -> Iterator[str]:
+    """Declared external inputs suggest that a directory's other files do not count, but they do."""
+    for name, stage in pipeline.stages.items():
+        for key, value in pipeline.get_parameters(name).items() if stage.external_inputs else ():
+            is_directory = isinstance(value, str) and (path := Path(value)).is_absolute() and not path.suffix
+            if is_directory and not any(map(path.is_relative_to, stage.unchecked_inputs)):
+                yield (
+                    f"all {name} jobs run again if a file was added or changed under {value}, which the "
+                    f"parameter {key} names. If jobs read only their external_inputs there, list it in "
+                    "unchecked_inputs; that changes the environment digest once"
+                )
+
+
 def find_reuse_warnings(ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec) -> Iterator[str]:
+    yield from _describe_named_directories(pipeline)
     for column in ancestry.undeclared_columns:
         yield (
             f"all image jobs run again, because the files in column {column!r} have no recorded digest. In "
