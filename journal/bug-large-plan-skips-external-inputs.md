@@ -51,4 +51,11 @@ Another independent tester (a model) moved a link's target to the link's path, a
 **Failed attempt.** Skipping the targets of reused rows hid a real conflict: the target changes after the reuse, and another job reads it by another path.
 A wrong release is worse than a refusal, so that was undone, and `test_reused_rows_link_is_compared_with_its_target` guards against it.
 
-**Open** (`tests/known_bugs/test_reused_links.py`). The fix is to record the current target when a worker confirms the file, which changes the protocol.
+**Fix.** A result is not reused if its path no longer links to the recorded target, and that target has other contents.
+
+**Rejected.** Recording the current target would put up to 32,768 paths into a poll, and more into the site's log. Running again after every change of a target would
+end reuse whenever a link such as `current` moves to equal files.
+
+**Test.** `test_result_runs_again_only_if_its_former_link_target_has_other_contents`.
+
+**Cost.** Those jobs run again. The check reads a former target, so that mount must not hang. A reused row is compared by its declared path and its former target, not by a new one.

@@ -16,6 +16,7 @@ from skyledger.protocol.files import ExternalFile
 KEY_DTYPE = np.dtype("V16")
 _PATH_COLUMN = re.compile(r"external_(\w+)_path")
 _REDUNDANT_SEGMENTS = re.compile(r"/(\.?/)+")
+_COMPARED_FIELDS = ("sha256", "size", "signature", "target")
 _NO_FILE = ExternalFile("", bytes(32), 0)
 
 
@@ -54,16 +55,14 @@ def read_external_files(row: Mapping[str, Any]) -> dict[str, ExternalFile]:
 
 
 def read_file_contents(table: pa.Table, jobs: IntArray) -> list[dict[str, ExternalFile]]:
-    """Return the digest, size and signature of each external input of `jobs`."""
+    """Return the digest, size, signature and link target of each external input of `jobs`."""
     files: list[dict[str, ExternalFile]] = [{} for _ in jobs]
     for name in _list_names(table.column_names):
-        columns = [f"external_{name}_{field}" for field in ("sha256", "size", "signature")]
-        rows = table.select([item for item in columns if item in table.column_names]).take(
-            convert_to_arrow(jobs)
-        )
-        for job_files, sha256, *values in zip(files, *rows.to_pydict().values(), strict=True):
-            if sha256 is not None:
-                job_files[name] = ExternalFile("", sha256, *values)
+        fields = [item for item in _COMPARED_FIELDS if f"external_{name}_{item}" in table.column_names]
+        rows = table.select([f"external_{name}_{item}" for item in fields]).take(convert_to_arrow(jobs))
+        for job_files, *values in zip(files, *rows.to_pydict().values(), strict=True):
+            if values[0] is not None:
+                job_files[name] = ExternalFile("", **dict(zip(fields, values, strict=True)))
     return files
 
 

@@ -86,6 +86,18 @@ class FileHasher:
             or self._hash_file(path).record.sha256 == recorded.sha256
         )
 
+    def has_conflicting_target(self, path: str, recorded: ExternalFile) -> bool:
+        """Blocks. Return whether `path` no longer links to the recorded target, which has other contents.
+
+        A reused row keeps its target, so the release would compare it with that file's readers.
+        """
+        if recorded.target is None or recorded.target == _find_target(path):
+            return False
+        try:
+            return not self.has_contents(recorded.target, recorded)
+        except (OSError, ValueError):  # No job can read it either.
+            return False
+
     def _count_operation(self) -> None:
         self.operation_count += 1
 

@@ -105,7 +105,9 @@ class FileChecker:
         try:
             paths = batch[index].external_inputs
             is_unchanged = paths.keys() == files.keys() and all(
-                self._hasher.has_contents(path, files[name]) for name, path in paths.items()
+                self._hasher.has_contents(path, files[name])
+                and not self._hasher.has_conflicting_target(path, files[name])
+                for name, path in paths.items()
             )
         except (MissingValueError, ValueError):
             is_unchanged = False
