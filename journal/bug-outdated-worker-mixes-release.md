@@ -55,8 +55,39 @@ Another independent tester (a model) found these on real clusters.
 
 **Cost.** One more measurement for each change. A change that removes a file delays the next load and completion by 2 to 60 s.
 
-**Open.** An upgrade that is reverted between two checks, or during that wait, leaves the same files as a reinstallation (`known/brief_upgrade_mixes_release.py`).
-Only refusing every reinstallation would catch it.
+## The guess at a reinstallation
 
-A later tester (a model) showed that a reinstallation still refuses the release if pip compiles for over 2 s before it writes a console script
-(`known/compiling_reinstallation_refuses_release.py`). Time ran out before an attempt.
+Independent testers (models) showed two faults of those fixes. An upgrade that was reverted between two checks gave a mixed release, and a reinstallation
+refused the release if pip compiled for over 2 s.
+
+**Cause.** The worker measured the software again to guess whether a change had been a reinstallation. Both leave the same files.
+
+**Fix.** The second measurement and `changed-DIGITS` are gone. Before a result or failure is reported, the outbox checks the environment, and discards the attempt
+if software has changed since the load. Change times, links and directories count, because `mv` and `cp -p` restore the other fields.
+The next load waits until no file of code is absent or changing, for up to 60 s.
+
+**Rejected.** Counting every change time would discard attempts whenever uv or conda links a cached file into another environment, so a file with several links
+counts as renamed only if its directory was modified too. Discarding for a library's data files would never end if jobs write one, so those results record `changed`.
+A check after each job, as for the code, would cost milliseconds for each.
+
+**Tests.** `tests/worker/test_software_changes.py` and `tests/pipeline/test_software_changes.py` replace the three tests of the second measurement.
+
+**Cost.** A reinstallation discards the running attempts, which still run to their end. A change that removes a file idles the worker for up to 60 s.
+A job that rewrites its own software, or changes its mode, never counts, and `status` names the file. A data file that is rewritten with equal contents now refuses the release,
+unless `unchecked_inputs` lists it.
+
+## Four leads
+
+An independent tester (a model) read these from the code. A simulated cluster reproduced the first three, and a unit test the fourth.
+
+| How it showed | Fix |
+| --- | --- |
+| An outdated worker's jobs excluded themselves, and the release was accepted | Excluded rows with a digest are compared too. The leader's exclusions are in their own completions, without one |
+| Accepting a digest exempted all rows with its software, which hid an upgrade after a changed variable | Only the listed digests are exempt |
+| A release did not show that `--allow-mixed-software` was used | `operations.json` has the overridden refusals. An entry of the audit log would need a ledger entry before each attempt |
+| `run` advised an option that it lacks | It advises repeating the run |
+
+**Tests.** `test_release_compares_the_software_of_jobs_that_exclude_themselves`, `test_reuse_environments_exempts_only_the_accepted_software`,
+`test_release_with_an_outdated_workers_results_needs_an_operators_decision` and `test_refusal_of_mixed_software_names_no_option`.
+
+**Cost.** Publication reads the manifests even with the option. **Not detected:** exclusions by a worker that could not inspect its software.

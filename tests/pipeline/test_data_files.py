@@ -5,7 +5,6 @@ import threading
 
 import pytest
 
-from skyledger.pipeline.environment.digests import confirm_environments
 from tests.pipeline.test_environment import (
     FUNCTION,
     WRAPPER,
@@ -167,7 +166,7 @@ def test_hung_mount_gives_no_digest(installation, block_mount, caplog):
     block_mount()
     assert (environment := installation.measure_stage(stage)).digest == ""
     assert f"cannot read {directory}" in caplog.text
-    assert confirm_environments([environment]) == f"unrecorded-{software_digits}"
+    assert environment.get_recorded_digest() == f"unrecorded-{software_digits}"
 
 
 @pytest.mark.parametrize("keys", [{}, {"environment": "sha256:0a"}])
@@ -175,4 +174,4 @@ def test_hung_mount_in_a_variable_ends_the_search_for_programs(installation, blo
     monkeypatch.setenv("FLATS", f"{installation.root}/flats")
     installation.write_files(build_stage_file("import subprocess; os.environ['FLATS']"))
     block_mount()
-    assert confirm_environments([installation.measure_stage(FUNCTION, **keys)]) == ""
+    assert installation.measure_stage(FUNCTION, **keys).get_recorded_digest() == ""

@@ -1,26 +1,21 @@
 """The environment digest changes with the software that a stage uses, and with nothing else (R18.1)."""
 
-import asyncio
 import base64
 import hashlib
 import os
 import shutil
 import subprocess
 import sys
-import time
 import venv
-from unittest import mock
 
 import msgspec
 import numpy as np
 import pytest
 
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
-from skyledger.pipeline.environment.digests import confirm_environments, measure_environments
+from skyledger.pipeline.environment.digests import measure_environments
 from skyledger.pipeline.versions import CODE_DIGEST_VERSION, pin_pipeline
-from skyledger.protocol.work import MIN_HOLD_S
 from skyledger.system.errors import InputError
-from skyledger.worker.versions import VersionTracker
 
 SHELL = "#!/bin/sh\n"
 FUNCTION = {"function": "stage:run"}
@@ -497,61 +492,3 @@ def test_pilots_variable_may_locate_a_program(installation, monkeypatch, text):
     monkeypatch.setenv("USER", "opt")
     monkeypatch.setenv("SCRATCH", f"{installation.root}/opt/fit")
     installation.check_coverage(WRAPPER, "opt/fit")
-
-
-def test_changed_result_has_software_digits_only_while_the_contents_are_equal(installation):
-    installation.write_files(build_stage_file("import gains"))
-    environment = installation.measure_stage(FUNCTION)
-    assert confirm_environments([environment]) == environment.digest
-    os.utime(installation.root / LIBRARY, (0, 0))
-    assert (
-        confirm_environments([environment]) == f"changed-{environment.digest[:12]}{environment.digest[-16:]}"
-    )
-    installation.edit_file(LIBRARY)
-    assert confirm_environments([environment]) == "changed"
-    installation.write_files({LIBRARY: COMMON_FILES[LIBRARY]})
-    assert confirm_environments([environment]) == "changed"
-
-
-@pytest.mark.parametrize("is_reinstalled", [True, False])
-def test_measurement_waits_for_a_reinstallation(installation, monkeypatch, is_reinstalled):
-    installation.write_files(build_stage_file("import gains"))
-    environment = installation.measure_stage(FUNCTION)
-    (installation.root / LIBRARY).unlink()
-    texts = ["GAIN", COMMON_FILES[LIBRARY]] if is_reinstalled else []
-    monkeypatch.setattr(
-        "skyledger.pipeline.environment.digests.time",
-        mock.Mock(
-            monotonic=time.monotonic,
-            sleep=lambda _: texts and installation.write_files({LIBRARY: texts.pop(0)}),
-        ),
-    )
-    assert environment.has_same_software() == is_reinstalled
-
-
-@pytest.mark.parametrize("has_earlier_reload", [False, True])
-def test_upgrade_that_is_reverted_before_a_completion_counts(installation, monkeypatch, has_earlier_reload):
-    async def load_pipeline(spec, *_, **__):
-        environments = measure_environments(spec, installation.root / "pipeline")[:1]
-        await loads.put(environments[0])
-        return mock.Mock(spec=None, environments=environments)
-
-    async def run_tracker():
-        tracker = VersionTracker(context, installation.pin_stage(FUNCTION))
-        monkeypatch.setattr(tracker, "_is_allowed", lambda _: True)
-        task = asyncio.create_task(tracker.run(lambda _: tracker.reload_pipeline(tracker.spec)))
-        environment = await loads.get()
-        if has_earlier_reload:
-            os.utime(installation.root / LIBRARY, (0, 0))
-            await loads.get()
-        installation.edit_file(LIBRARY)
-        await loads.get()
-        task.cancel()
-        installation.write_files({LIBRARY: COMMON_FILES[LIBRARY]})
-        assert confirm_environments([environment]) == "changed"
-
-    installation.write_files(build_stage_file("import gains"))
-    monkeypatch.setattr("skyledger.worker.versions.RELOAD_INTERVAL_S", 0.01)
-    loads, context = asyncio.Queue(), mock.Mock()
-    context.loader.load_pipeline, context.poller.hold_s = load_pipeline, MIN_HOLD_S
-    asyncio.run(run_tracker())

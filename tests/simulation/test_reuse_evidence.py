@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import hashlib
 import itertools
+import json
 import os
 from unittest import mock
 
@@ -11,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.config.cluster import Role
+from skyledger.pipeline import ExcludeJob
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.release import CandidateSelection
 from skyledger.release.publish import publish_release
@@ -18,6 +20,7 @@ from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.specs.pipeline import ExternalInputSpec
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import ReleaseRefusedError
+from skyledger.worker.completions import CompletionBuffer
 from skyledger.worker.external_inputs import FileHasher
 from tests.simulation.invariants.reuse import read_accepted_rows
 from tests.simulation.loop import get_current_process
@@ -38,6 +41,10 @@ def build_plan(cluster, stage_name="image", **keys):
 
 def read_rows(cluster):
     return read_accepted_rows(cluster.monitor.files, cluster.campaign)
+
+
+async def read_operations(cluster, release):
+    return json.loads(await cluster.operators[LYRA].stores.read_file(release.documents["operations.json"]))
 
 
 async def wait_for_computed_jobs(cluster):
@@ -286,18 +293,20 @@ async def test_release_with_an_outdated_workers_results_needs_an_operators_decis
     with pytest.raises(ReleaseRefusedError, match="2 environments with different software") as refusal:
         await publish_release(cluster.operators[LYRA])
     assert refusal.value.is_permanent
-    await publish_release(cluster.operators[LYRA], allows_mixed_software=True)
+    release = await publish_release(cluster.operators[LYRA], allows_mixed_software=True)
+    assert (await read_operations(cluster, release))["allowed_software_mixtures"] == refusal.value.reasons[
+        :-1
+    ]
 
     cluster.pipeline.describe_environment = lambda *_: "upgraded"
     await run_campaign(cluster, "c", plan, reuse_from="b")
-    await cluster.publish_release()
+    assert "allowed_software_mixtures" not in await read_operations(cluster, await cluster.publish_release())
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("digests", "reason"),
     [
-        (["0" * 64, "changed-" + "0" * 16], None),
         (["0" * 64, "unrecorded-" + "0" * 16], None),
         (["", ""], None),
         (["0" * 64, "unrecorded-" + "1" * 16], "2 environments"),
@@ -317,7 +326,7 @@ def test_release_compares_the_software_of_results_that_are_not_reusable(monkeypa
         await publish_release(cluster.operators[LYRA], allows_mixed_software=bool(reason))
 
     values = itertools.cycle(digests)
-    monkeypatch.setattr("skyledger.worker.completions.confirm_environments", lambda _: next(values))
+    monkeypatch.setattr(CompletionBuffer, "_confirm_environment", lambda _: next(values))
     run_script()
 
 
@@ -325,9 +334,9 @@ def test_release_compares_the_software_of_results_that_are_not_reusable(monkeypa
 @pytest.mark.parametrize(
     ("accepted", "digests", "is_refused"),
     [
-        ("1" * 12, ["0" * 64, "1" * 64, "changed-" + "1" * 16, "unrecorded-" + "1" * 16], False),
-        ("1" * 12, ["0" * 64, "1" * 64, "changed-" + "2" * 16], True),
-        ("1" * 12, ["0" * 64, "changed-" + "1" * 12 + "2" * 16], False),
+        ("1" * 12, ["0" * 64, "1" * 64], False),
+        ("1" * 12, ["0" * 64, "1" * 64, "unrecorded-" + "2" * 16], True),
+        ("1" * 12, ["0" * 64, "1" * 64, "2" * 48 + "1" * 16], True),  # Another variable, then an upgrade.
         ("unrecorded", ["0" * 64, ""], False),
         ("unrecorded", ["0" * 64, "unrecorded-" + "1" * 16], True),
     ],
@@ -345,8 +354,26 @@ def test_reuse_environments_exempts_only_the_accepted_software(monkeypatch, acce
         await publish_release(cluster.operators[LYRA], allows_mixed_software=is_refused)
 
     values = itertools.cycle(digests)
-    monkeypatch.setattr("skyledger.worker.completions.confirm_environments", lambda _: next(values))
+    monkeypatch.setattr(CompletionBuffer, "_confirm_environment", lambda _: next(values))
     run_script()
+
+
+@pytest.mark.slow
+@simulate_cluster(**SETTINGS)
+async def test_release_compares_the_software_of_jobs_that_exclude_themselves(cluster):
+    def exclude_job(key):
+        if len(key) == 2 and get_current_process().name == outdated_worker:
+            raise ExcludeJob("saturated")
+
+    outdated_worker = cluster.list_hosts(LYRA, Role.WORKER)[0].name
+    plan = build_plan(cluster)
+    plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=4))
+    cluster.pipeline.describe_environment = lambda *pair: str(pair == (outdated_worker, "image"))
+    cluster.pipeline.on_start = exclude_job
+    await run_campaign(cluster, "a", plan)
+    with pytest.raises(ReleaseRefusedError, match=r"image results .* 2 environments"):
+        await publish_release(cluster.operators[LYRA])
+    await publish_release(cluster.operators[LYRA], allows_mixed_software=True)
 
 
 @pytest.mark.slow
@@ -372,4 +399,28 @@ def test_reused_rows_link_is_compared_with_its_target(tmp_path, monkeypatch):
             await cluster.publish_release()
 
     hash_job_files = FileHasher.hash_job_files
+    run_script()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("target_text", ["night 2", "night 1", None])
+def test_result_runs_again_only_if_its_former_link_target_has_other_contents(tmp_path, target_text):
+    @simulate_cluster(**SETTINGS)
+    async def run_script(cluster):
+        (target := tmp_path / "incoming").write_text("night 1")
+        (link := tmp_path / "flat").symlink_to(target)
+        plan = build_plan(cluster, external_inputs={"flat": ExternalInputSpec(str(link))})
+        await run_campaign(cluster, "a", plan)
+        target.replace(link)
+        if target_text:
+            target.write_text(target_text)
+            patch = replace(plan.pipeline.patch, external_inputs={"latest": ExternalInputSpec(str(target))})
+            plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, patch=patch))
+        await run_campaign(cluster, "b", plan, reuse_from="a")
+        origins = {
+            row["reused_from"] for row in read_rows(cluster).values() if row.get("detector") is not None
+        }
+        assert origins == {None if target_text == "night 2" else "a"}
+        await cluster.publish_release()
+
     run_script()

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from skyledger.system.file_versions import FileVersion, get_file_version
+from skyledger.system.file_versions import FileVersion, get_file_version, list_traversed_paths
 
 MAX_TIMESTAMP_SKEW_NS = 10**8  # A change of a directory's entries sets both its times within this.
 _SQLITE_MAGIC = b"SQLite format 3\0"
@@ -26,7 +26,8 @@ class DirectorySnapshot:
         whole_directories: Collection[Path] = (),
     ) -> None:
         """`directories` lead to `files`. The digest covers every entry of `whole_directories`, a subset."""
-        self._links = {path: _read_link_version(path) for path in _list_links([*files, *directories])}
+        links = filter(os.path.islink, list_traversed_paths([*files, *directories]))
+        self._links = {path: _read_link_version(path) for path in links}
         self._directories = {path: _read_state(path) for path in directories}
         self._whole_directories = whole_directories
 
@@ -83,18 +84,3 @@ def _read_link_version(path: Path) -> FileVersion | None:
     with contextlib.suppress(OSError):
         return get_file_version(path.lstat())
     return None
-
-
-def _list_links(paths: list[Path]) -> list[Path]:
-    """Return every symbolic link that is followed to resolve one of `paths`, which it consumes."""
-    links: dict[int, Path] = {}  # By inode, since the paths of a cycle may all differ.
-    visited: set[Path] = set()
-    while paths:
-        if (path := paths.pop()) not in visited:
-            visited.add(path)
-            paths.append(path.parent)
-            with contextlib.suppress(OSError):  # It is no link.
-                target = path.parent / os.readlink(path)
-                if links.setdefault(path.lstat().st_ino, path) is path:
-                    paths.append(target)
-    return list(links.values())

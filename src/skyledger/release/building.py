@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 from skyledger.ledger.results import count_results_by_version
 from skyledger.net.rpc import RpcError
@@ -37,19 +37,20 @@ from skyledger.system.errors import ReleaseRefusedError
 
 async def build_release(stores: StoreClient, request: BuildRequest) -> PublishReply:
     """Return the release, with its documents stored at this site unless the request is only a check."""
-    records = request.records
+    records, mixtures = request.records, list[str]()
     try:
         with _collect_refusals() as continue_after_refusal:
             with continue_after_refusal():
                 _check_versions(records)
-            for check in (_check_external_inputs, check_software):
-                with continue_after_refusal():
-                    await check(stores, request)
+            with continue_after_refusal():
+                await _check_external_inputs(stores, request)
+            with continue_after_refusal():
+                mixtures = await check_software(stores, request)
             encoded_plan = await _read_encoded_plan(stores, request)
             for check_with_plan in (check_sealed_reasons, check_dropped_rows):
                 with continue_after_refusal():
                     await check_with_plan(stores, request, encoded_plan)
-            contents = await build_documents(stores, request, records.spec.name)
+            contents = await build_documents(stores, request, records.spec.name, mixtures)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
             await stores.put_files([(release.documents[path], data) for path, data in contents.items()])
@@ -65,10 +66,10 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
 
 
 async def build_documents(
-    stores: StoreClient, request: BuildRequest, collection_name: str
+    stores: StoreClient, request: BuildRequest, collection_name: str, software_mixtures: Sequence[str] = ()
 ) -> dict[str, bytes]:
     history_documents, catalog_documents = await gather_pair(
-        asyncio.to_thread(_encode_history_documents, request.records),
+        asyncio.to_thread(_encode_history_documents, request.records, software_mixtures),
         _build_catalog_documents(stores, request, collection_name),
     )
     return history_documents | catalog_documents
@@ -127,10 +128,10 @@ async def _check_external_inputs(stores: StoreClient, request: BuildRequest) -> 
             raise ReleaseRefusedError([str(describe_file_conflict(cause))], is_permanent=True)
 
 
-def _encode_history_documents(records: CampaignRecords) -> dict[str, bytes]:
+def _encode_history_documents(records: CampaignRecords, software_mixtures: Sequence[str]) -> dict[str, bytes]:
     return {
         layout.OWNERSHIP_PATH: layout.encode_json(build_ownership(records)),
-        layout.OPERATIONS_PATH: layout.encode_json(build_operations(records)),
+        layout.OPERATIONS_PATH: layout.encode_json(build_operations(records, software_mixtures)),
     }
 
 

@@ -1,6 +1,6 @@
 """operations.json: every pipeline version, the terms of reuse, and the audit log up to publication."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -38,16 +38,19 @@ class Operations(msgspec.Struct, frozen=True, omit_defaults=True):
     pipelines: list[PipelineSpec]  # The plan's, then the others in the order of their first use.
     audit_log: list[LogEntry]
     reuse: ReuseSpec | None = None
+    allowed_software_mixtures: list[str] = []  # The refusals that `--allow-mixed-software` overrode.
 
 
-def build_operations(records: CampaignRecords) -> Operations:
+def build_operations(records: CampaignRecords, software_mixtures: Sequence[str] = ()) -> Operations:
     audit_log = [_build_entry(*item) for item in iterate_effects(records)]
     pipelines, reuse = records.list_pipelines(), records.spec.reuse
     # An ancestor may predate the check for credentials. If this campaign does too, `verify` compares them.
     if reuse and not has_credential(pipelines):
         origins = (replace(origin, pipeline=redact_pipeline(origin.pipeline)) for origin in reuse.origins)
         reuse = replace(reuse, origins=tuple(origins))
-    return Operations(spell_non_finite_floats(pipelines), audit_log, spell_non_finite_floats(reuse))
+    return Operations(
+        spell_non_finite_floats(pipelines), audit_log, spell_non_finite_floats(reuse), list(software_mixtures)
+    )
 
 
 def list_valid_versions(operations: Operations, stage: StageName) -> list[tuple[str | None, str]]:

@@ -1,5 +1,6 @@
 """Tells whether a file has changed, without reading it."""
 
+import contextlib
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -18,6 +19,22 @@ def read_file_version(path: str | Path) -> FileVersion | None:
         return get_file_version(os.stat(path))
     except OSError:
         return None
+
+
+def list_traversed_paths(paths: Iterable[Path]) -> set[Path]:
+    """Return `paths`, and every directory, symbolic link and target that is visited to resolve them."""
+    pending, visited = list(paths), set[Path]()
+    link_ids: set[tuple[int, int]] = set()  # The paths of a cycle may all differ.
+    while pending:
+        if (path := pending.pop()) not in visited:
+            visited.add(path)
+            pending.append(path.parent)
+            with contextlib.suppress(OSError):  # It is no link.
+                target, status = path.parent / os.readlink(path), path.lstat()
+                if (link_id := (status.st_dev, status.st_ino)) not in link_ids:
+                    link_ids.add(link_id)
+                    pending.append(target)
+    return visited
 
 
 class FileSnapshot:

@@ -6,6 +6,7 @@ from functools import partial
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.records import Release
+from skyledger.release.environments import MIXTURE_REMEDY
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.release.waiting import FINAL_STATES, RetryPolicy
@@ -14,6 +15,8 @@ from skyledger.testbed.cluster import Testbed, open_site_operator
 from skyledger.testbed.monitor import StatusMonitor
 
 logger = logging.getLogger(__name__)
+
+_RUN_REMEDY = "next step: repeat the run, and do not change the pipeline's software until it has ended"
 
 
 class Publisher:
@@ -94,4 +97,7 @@ class Publisher:
 
     async def _handle_failure(self, operation: str, site: str, error: RpcError | ReleaseRefusedError) -> None:
         self._failure_counts[site] += 1
+        if isinstance(error, ReleaseRefusedError):  # A run has no successor, and no option for a mixture.
+            reasons = [_RUN_REMEDY if reason == MIXTURE_REMEDY else reason for reason in error.reasons]
+            error = ReleaseRefusedError(reasons, is_permanent=error.is_permanent)
         await self._retries.handle_failure(f"{operation}, which failed at {site}", error)

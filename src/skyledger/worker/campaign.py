@@ -100,6 +100,8 @@ class CampaignRunner:
 
     def build_poll(self, request: PollRequest) -> PollRequest:
         """Add the campaign's state to `request`."""
+        if (pipeline := self._versions.pipeline) and any(item.changed_path for item in pipeline.environments):
+            self.reject_pipeline(pipeline)  # In a large fleet, a completion notices long before `_versions`.
         unreadable_blocks, self._unreadable_blocks = self._unreadable_blocks, []
         memory_requests, self._memory_requests = tuple(self._memory_requests), []
         delivery_problem = self._outbox.find_problem()

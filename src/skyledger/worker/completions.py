@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
-from skyledger.pipeline.environment.digests import confirm_environments
+from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
@@ -43,13 +43,17 @@ class FailedJobs(NamedTuple):
 
 
 class CompletionBuffer:
-    """Results that share a block, an epoch, input manifests and a version. Failed rows are skipped."""
+    """Results of one block, epoch, set of input manifests, version and environment. Skips failed rows."""
 
     def __init__(self) -> None:
         self.row_count = 0
         self.byte_count = 0
-        self._slot_seconds = 0.0
+        self.slot_seconds = 0.0
         self._parts: defaultdict[LeaseState, list[TimedResults]] = defaultdict(list)
+
+    @property
+    def environment(self) -> Environment | None:
+        return next(iter(self._parts)).environment
 
     def add_results(self, lease: LeaseState, results: Results, job_seconds: float, finished_at: float) -> int:
         """Return the number of bytes added."""
@@ -60,7 +64,7 @@ class CompletionBuffer:
         self._parts[lease].append(TimedResults(results, job_seconds, finished_at))
         self.row_count += row_count
         self.byte_count += byte_count
-        self._slot_seconds += job_seconds * (row_count - len(results.failures))
+        self.slot_seconds += job_seconds * (row_count - len(results.failures))
         return byte_count
 
     def list_jobs(self) -> list[tuple[LeaseState, IntArray]]:
@@ -99,7 +103,7 @@ class CompletionBuffer:
             block=lease.grant.block,
             epoch=lease.grant.epoch,
             inputs_digest=lease.inputs_digest,
-            slot_seconds=self._slot_seconds,
+            slot_seconds=self.slot_seconds,
             worker=worker,
             pipeline=lease.pipeline,
             ring_position=ring_position,
@@ -111,7 +115,8 @@ class CompletionBuffer:
         return completion, packs
 
     def _confirm_environment(self) -> str:
-        return confirm_environments({lease.environment for lease in self._parts if lease.environment})
+        environment = self.environment
+        return environment.get_recorded_digest() if environment else ""
 
     def _merge_outcomes(self) -> Outcomes:
         parts = list(chain.from_iterable(self._parts.values()))

@@ -11,6 +11,7 @@ from functools import partial
 
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import FRONT_END_LANE, ErrorCode, RpcError
+from skyledger.pipeline.environment.digests import Environment
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.work import (
     MAX_COMPLETION_JOBS,
@@ -52,7 +53,8 @@ STALL_FAILURE_COUNT = 4
 STALL_HEARTBEAT_COUNT = 10
 MIN_RETRY_DELAY_S = 0.05
 
-_BufferKey = tuple[int, int, bytes, bytes]  # Block, epoch, and digests of the input manifests and pipeline.
+# Block, epoch, environment, and digests of the input manifests and pipeline.
+_BufferKey = tuple[int, int, Environment | None, bytes, bytes]
 
 
 @dataclass(slots=True, eq=False)
@@ -138,7 +140,8 @@ class Outbox:
             self._has_unsuccessful_work.set()
         if len(results.failures) == len(results.indexes):
             return
-        key = (lease.grant.block, lease.grant.epoch, lease.inputs_digest, self._hash_pipeline(lease))
+        grant = lease.grant
+        key = (grant.block, grant.epoch, lease.environment, lease.inputs_digest, self._hash_pipeline(lease))
         buffer = self._open_buffer(key)
         if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
@@ -189,7 +192,34 @@ class Outbox:
 
     async def _deliver_buffers(self) -> None:
         while True:
-            await self._deliver_buffer(*await self._flushed_buffers.get())
+            await self._process_buffer(*await self._flushed_buffers.get())
+
+    async def _verify_environment(self, environment: Environment | None) -> bool:
+        """Return whether the attempts that have ended in `environment` count (R19)."""
+        if environment and environment.is_watched:
+            await asyncio.to_thread(environment.detect_change)
+            if environment.changed_path:
+                self._context.faults.suspend_worker(
+                    f"attempts were discarded, because the software {environment.changed_path} was "
+                    "installed, rewritten, renamed or given another mode after the pipeline was loaded"
+                )
+                self._context.poller.request_poll(0.0)
+                return False
+        return True
+
+    async def _process_buffer(
+        self, buffer: CompletionBuffer, pipeline_digest: bytes, flushed_at: float
+    ) -> None:
+        if await self._verify_environment(buffer.environment):
+            await self._deliver_buffer(buffer, pipeline_digest, flushed_at)
+        else:
+            self.add_cancelled_seconds(buffer.slot_seconds)
+            self._release_jobs(buffer)
+        self._add_backlog(-buffer.row_count, -buffer.byte_count)
+
+    def _release_jobs(self, buffer: CompletionBuffer) -> None:
+        for lease, indexes in buffer.list_jobs():
+            self._leases.release_jobs(lease, indexes)
 
     async def _deliver_buffer(
         self, buffer: CompletionBuffer, pipeline_digest: bytes, flushed_at: float
@@ -227,9 +257,7 @@ class Outbox:
                 self.add_results(lease, *part)
             self.flush_block(completion.block)
         else:
-            for lease, indexes in buffer.list_jobs():
-                self._leases.release_jobs(lease, indexes)
-        self._add_backlog(-buffer.row_count, -buffer.byte_count)
+            self._release_jobs(buffer)
 
     def _take_failures(self) -> list[FailedJobs]:
         """Return the oldest failures, as far as they share a pipeline."""
@@ -246,11 +274,19 @@ class Outbox:
             items = self._take_failures()
             if not self._failures:
                 self._has_unsuccessful_work.clear()
-            if logs := {item.failure.log: item.log for item in items if item.failure.log}:
+            environments = dict.fromkeys(item.lease.environment for item in items)
+            intact_environments = [item for item in environments if await self._verify_environment(item)]
+            counted = [item for item in items if item.lease.environment in intact_environments]
+            self._cancelled_seconds += sum(
+                item.failure.slot_seconds
+                for item in items
+                if item.lease.environment not in intact_environments
+            )
+            if logs := {item.failure.log: item.log for item in counted if item.failure.log}:
                 upload = _Delivery(Backlog.UPLOADS, "storing logs", get_time())
                 await self._retry_call(upload, partial(self._context.stores.put_files, list(logs.items())))
             digest = self._hash_pipeline(items[0].lease) if items else b""
-            failures = [item.failure for item in items]
+            failures = [item.failure for item in counted]
             request = ReportRequest([], failures, self._cancelled_seconds, pipeline_digest=digest)
             self._cancelled_seconds = 0.0
             await self._send_report("failed and cancelled jobs", request, get_time())

@@ -2,14 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from weakref import WeakSet
 
 from skyledger.pipeline.environment.digests import Environment
 from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH, MIN_HOLD_S
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.system.clock import wait_for_event
+from skyledger.system.clock import get_time, wait_for_event
 from skyledger.system.errors import InputError
 from skyledger.system.text import truncate_text
 from skyledger.worker.context import WorkerContext
@@ -17,20 +17,49 @@ from skyledger.worker.context import WorkerContext
 logger = logging.getLogger(__name__)
 
 RELOAD_INTERVAL_S = 2.0
+# An installer removes files long before it restores the last. An upgrade may remove one permanently.
+INSTALLATION_TIMEOUT_S = 60.0
+
+
+class _InstallationWait:
+    """Delays the next load after software has changed, so that no job runs with half an installation."""
+
+    def __init__(self, environments: Sequence[Environment]) -> None:
+        self._environments = environments
+        self._deadline = get_time() + INSTALLATION_TIMEOUT_S
+        self._states: list[tuple[object, str | None]] = []
+
+    async def find_problem(self) -> str | None:
+        """Return None if no file is absent, and none has changed since the previous call."""
+        changed = [environment for environment in self._environments if environment.changed_path]
+        if not changed or get_time() >= self._deadline:
+            return None
+        previous_states = self._states
+        self._states = [await asyncio.to_thread(environment.read_installation) for environment in changed]
+        absent_path = next((path for _, path in self._states if path), None)
+        if not absent_path and self._states == previous_states:
+            return None
+        cause = f"{absent_path} is absent" if absent_path else f"{changed[0].changed_path} has changed"
+        return f"waiting up to {INSTALLATION_TIMEOUT_S:g} s for an installation to end, because {cause}"
 
 
 class VersionTracker:
     def __init__(self, context: WorkerContext, spec: PipelineSpec) -> None:
         self._context = context
         self._needs_load = asyncio.Event()
-        # Those of `pipeline`, and of earlier loads while a lease refers to them.
+        # Those of `pipeline`, and of earlier loads while a lease refers to them. A completion would miss a
+        # program that shadows another only for a while.
         self._environments: WeakSet[Environment] = WeakSet()
+        self._installation_wait: _InstallationWait | None = None
         self.spec = spec
         self.pipeline: Pipeline | None = None  # Always of `spec`.
         self.problem: str | None = None
 
     def reload_pipeline(self, spec: PipelineSpec) -> None:
         self._context.loader.discard_pipeline(self.pipeline)
+        self._installation_wait = None
+        if self.pipeline and spec == self.spec:
+            self._installation_wait = _InstallationWait(self.pipeline.environments)
         self.spec, self.pipeline, self.problem = spec, None, None
         self._needs_load.set()
 
@@ -46,12 +75,12 @@ class VersionTracker:
             ):
                 reject_pipeline(pipeline)
                 self._context.poller.request_poll(0.0)
-            # A completion would miss an upgrade that is reverted before it. This also delays the next load
-            # until an installation has ended.
-            while changed:
-                await asyncio.to_thread(changed.pop().has_same_software)
             if pipeline is None:
-                await self.load_version()
+                if self._installation_wait and (problem := await self._installation_wait.find_problem()):
+                    self.problem = truncate_text(problem, MAX_FAILURE_MESSAGE_LENGTH)
+                else:
+                    self._installation_wait = None
+                    await self.load_version()
 
     async def _list_changed_environments(self, max_age_s: float) -> list[Environment]:
         return [

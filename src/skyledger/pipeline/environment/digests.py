@@ -10,20 +10,21 @@ import re
 import sys
 import threading
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack
 from itertools import chain
 from pathlib import Path
 
+from skyledger.pipeline.environment.changes import PathSnapshot, find_written_path
 from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.mounts import MountTimeoutError
+from skyledger.pipeline.environment.searches import DirectorySearch, SearchMonitor
 from skyledger.pipeline.environment.variables import select_variables
 from skyledger.specs.pipeline import (
     CHANGED_ENVIRONMENT,
     CONTAINER_DIGEST,
-    DIGEST_PREFIX_LENGTH,
     SOFTWARE_DIGEST_LENGTH,
     UNRECORDED_ENVIRONMENT,
     PipelineSpec,
@@ -37,9 +38,6 @@ logger = logging.getLogger(__name__)
 # interval. Every installer replaces the distribution's RECORD, which each completion checks too.
 FULL_CHECK_INTERVAL_S = 10.0
 MAX_SMALL_LIBRARY_FILES = 256
-# A reinstallation removes files first. It has ended once no file changes for this interval.
-INSTALLATION_CHECK_INTERVAL_S = 2.0
-INSTALLATION_TIMEOUT_S = 60.0
 # A declared environment stands for the operating system's programs and shared libraries.
 _SYSTEM_SOFTWARE = re.compile(r"(/usr)?/(s?bin|lib\w*)/(?!.*-packages/)")
 _INSPECTION_ERRORS = (OpaqueEnvironmentError, InputError, OSError, RecursionError, ValueError)
@@ -53,91 +51,87 @@ class Environment:
         labels: Iterable[str] | None = None,
         groups: Iterable[list[SoftwareFile]] = (),
         data_labels: Iterable[str] | None = (),
+        searches: Iterable[DirectorySearch] = (),
     ) -> None:
         """`labels` and `groups` describe software, and `data_labels` variables and undeclared files.
 
         Either kind of labels is None if its inspection failed.
         """
-        self.repeat_measurement: Callable[[], Environment] = Environment
-        self._measurement_lock = threading.Lock()
-        self._latest_measurement: Environment | None = None
-        self._has_changed = False
-        # Installers that share files between environments add hard links, which change the ctime.
-        self.snapshot = FileSnapshot(ignores_ctime=True)
-        self._frequent_paths: list[str] = []
+        self.changed_path: str | None = None  # Once it is set, no attempt counts.
+        # Discarding attempts would never end if they write the file themselves.
+        self._has_changed_data = False
+        self._lock = threading.Lock()
         self._checked_at = self._fully_checked_at = time.monotonic()
-        lines = set(labels or ())
-        for files in groups:
-            is_large = len(files) > MAX_SMALL_LIBRARY_FILES and files[0].path.endswith("/RECORD")
-            self.snapshot.add_paths(file.path for file in files)
-            for file in files:
-                if not (is_large or file.sha256) or not file.name:
-                    self._frequent_paths.append(file.path)
-                if file.name:
-                    lines.add(f"{file.name} {file.sha256 or _hash_file(file)}")
+        self._search_monitor = SearchMonitor(searches)
+        files, frequent_paths = list[SoftwareFile](), set[str]()
+        for group in groups:
+            is_large = len(group) > MAX_SMALL_LIBRARY_FILES and group[0].path.endswith("/RECORD")
+            files += group
+            frequent_paths.update(
+                file.path for file in group if not (is_large or file.sha256) or not file.name
+            )
+        self.snapshot = FileSnapshot((file.path for file in files), ignores_ctime=True)
+        self._path_snapshot = PathSnapshot(frequent_paths)
+        self._infrequent_paths = self.snapshot.versions.keys() - frequent_paths
+        self._data_paths = {os.path.realpath(file.path): file.path for file in files if file.is_data}
+        self._code_paths = [file.path for file in files if file.name and not file.is_data]
+        self.is_watched = bool(files or self._search_monitor.searches)
+        lines = {f"{file.name} {file.sha256 or _hash_file(file)}" for file in files if file.name}
+        lines.update(labels or ())
         length, all_lines = SOFTWARE_DIGEST_LENGTH, lines.union(data_labels or ())
         self.software_digest = "" if labels is None else _hash_lines(lines)[-length:]
         has_digest = all_lines and data_labels is not None
         self.digest = _hash_lines(all_lines)[:-length] + self.software_digest if has_digest else ""
 
+    def detect_concurrent_change(self, started_at_ns: int) -> None:
+        """The snapshots follow the measurement, so they include what has been installed since it started."""
+        paths = {*map(str, self._search_monitor.known_paths), *self._code_paths} - self._infrequent_paths
+        self.changed_path = find_written_path(paths, started_at_ns)
+
+    def get_recorded_digest(self) -> str:
+        """Does not block. Return the `environment_digest` of attempts that ended before the last check."""
+        if self._has_changed_data:
+            return CHANGED_ENVIRONMENT
+        if self.digest or not self.software_digest:
+            return self.digest
+        return f"{UNRECORDED_ENVIRONMENT}-{self.software_digest}"  # Publication compares these digits.
+
     def needs_check(self, max_age_s: float) -> bool:
         """Does not block. All workers of a process, and their completions, share the checks."""
         is_stale = time.monotonic() > self._checked_at + max_age_s
-        return self._has_changed or (is_stale and bool(self.snapshot.versions))
+        return bool(self.changed_path) or self._has_changed_data or (is_stale and self.is_watched)
 
     def detect_change(self) -> bool:
         """Return whether `digest` may not describe an attempt that has finished by now."""
-        paths: list[str] | None = self._frequent_paths
-        self._checked_at = now = time.monotonic()
-        if now >= self._fully_checked_at + FULL_CHECK_INTERVAL_S:
-            paths, self._fully_checked_at = None, now
-        if not self._has_changed and (path := self.snapshot.find_changed_path(paths)):
-            logger.warning("%s has changed, so the pipeline will be loaded again", path)
-            self._has_changed = True
-        return self._has_changed
+        with self._lock:
+            self._checked_at = now = time.monotonic()
+            if is_full := now >= self._fully_checked_at + FULL_CHECK_INTERVAL_S:
+                self._fully_checked_at = now
+            self.changed_path = self.changed_path or self._find_changed_path(is_full=is_full)
+            return bool(self.changed_path) or self._has_changed_data
 
-    def has_same_software(self) -> bool:
-        """Return whether `software_digest` has survived all changes so far, as it does a reinstallation."""
-        with self._measurement_lock:
-            latest = self._latest_measurement or self
-            if latest.software_digest == self.software_digest and latest.detect_change():
-                _wait_for_installation(latest.snapshot)
-                try:
-                    latest = self.repeat_measurement()
-                except InputError:
-                    latest = Environment()
-                self._latest_measurement = latest
-            return latest.software_digest == self.software_digest
+    def read_installation(self) -> tuple[object, str | None]:
+        """Return a value that changes while an installer works, and a file of code that is absent."""
+        with self._lock:
+            new_paths = self._search_monitor.list_new_paths()
+        versions = FileSnapshot([*self._code_paths, *map(str, new_paths)]).versions
+        return versions, next((path for path, version in versions.items() if version is None), None)
 
+    def _find_changed_path(self, *, is_full: bool) -> str | None:
+        def iterate_paths() -> Iterator[str | None]:
+            yield from self._path_snapshot.iterate_changed_paths()
+            yield self.snapshot.find_changed_path(self._infrequent_paths) if is_full else None
+            yield from map(str, self._search_monitor.list_new_paths(ignores_cache=is_full))
 
-def _wait_for_installation(snapshot: FileSnapshot) -> None:
-    """If a file of `snapshot` has been removed, wait until its files stop changing."""
-    deadline = time.monotonic() + INSTALLATION_TIMEOUT_S
-    paths = [path for path, version in snapshot.versions.items() if version]
-    current = FileSnapshot(paths, ignores_ctime=True)
-    if all(current.versions.values()):
-        return
-    while time.monotonic() < deadline:
-        time.sleep(INSTALLATION_CHECK_INTERVAL_S)
-        previous, current = current, FileSnapshot(paths, ignores_ctime=True)
-        if current.versions == previous.versions:
-            return
-
-
-def confirm_environments(environments: Collection[Environment]) -> str:
-    """Blocks. Return the `environment_digest` of attempts that have finished in `environments` by now.
-
-    A result that is not reusable keeps its software digits, if they are known, which publication compares.
-    """
-    digests = {CHANGED_ENVIRONMENT if item.detect_change() else item.digest for item in environments}
-    software_digests = {item.software_digest for item in environments}
-    digest = CHANGED_ENVIRONMENT if len(digests) > 1 else "".join(digests)
-    if digest not in (CHANGED_ENVIRONMENT, "") or not any(software_digests):
-        return digest
-    if len(software_digests) > 1 or not all(item.has_same_software() for item in environments):
-        return CHANGED_ENVIRONMENT
-    prefix = max(item.digest for item in environments)[:DIGEST_PREFIX_LENGTH]  # For `reuse_environments`.
-    return f"{digest or UNRECORDED_ENVIRONMENT}-{prefix}{software_digests.pop()}"
+        for path in filter(None, iterate_paths()):
+            data_path = self._data_paths.get(os.path.realpath(path))
+            is_written_data = data_path and self.snapshot.find_changed_path([data_path])
+            if not (is_written_data and self._has_changed_data):
+                logger.warning("%s has changed, so the pipeline will be loaded again", path)
+            if not is_written_data:
+                return path
+            self._has_changed_data = True
+        return None
 
 
 class ImportTracker:
@@ -166,22 +160,13 @@ class ImportTracker:
 
 def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Environment]:
     """Blocks. Return each stage's environment. Raises `InputError` if a declared lock file is unreadable."""
-    environments = _measure_stages(spec, spec.stages, directory)
-    for name, environment in zip(spec.stages, environments, strict=True):
-        environment.repeat_measurement = functools.partial(_repeat_measurement, spec, name, directory)
-    return environments
-
-
-def _repeat_measurement(spec: PipelineSpec, stage_name: str, directory: Path | None) -> Environment:
-    return _measure_stages(spec, [stage_name], directory)[0]
-
-
-def _measure_stages(
-    spec: PipelineSpec, stage_names: Iterable[str], directory: Path | None
-) -> list[Environment]:
+    started_at_ns = time.time_ns()
     with ExitStack() as processes:
         index = SoftwareIndex(processes)
-        return [_measure_stage(spec, name, directory, index) for name in stage_names]
+        environments = [_measure_stage(spec, name, directory, index) for name in spec.stages]
+    for environment in environments:
+        environment.detect_concurrent_change(started_at_ns)
+    return environments
 
 
 def _measure_stage(
@@ -191,22 +176,28 @@ def _measure_stage(
     labels, groups = _read_declaration(stage.environment, directory) if stage.environment else ([], [])
     if not spec.code_digest:
         return Environment(labels if stage.environment else [f"python {platform.python_version()}"], groups)
+    searches: list[DirectorySearch] = []
     try:
-        finder = _find_software(spec, stage_name, directory, index)
+        finder = _find_software(spec, stage_name, directory, index, searches)
         data_labels, data_names = _describe_data(spec, stage_name, directory, finder)
         software = {
-            path: files
+            path: [file for file in files if not _is_unchecked_data(file, stage.unchecked_inputs)]
             for path, files in finder.groups.items()
             if not (stage.environment and _SYSTEM_SOFTWARE.match(path))
         }
-        environment = Environment([*labels, *finder.labels], [*groups, *software.values()], data_labels)
+        environment = Environment(
+            [*labels, *finder.labels], [*groups, *software.values()], data_labels, searches
+        )
     except _INSPECTION_ERRORS as error:
         logger.warning("no %s result is reusable: %s", stage_name, error)
-        return Environment()
+        return Environment(searches=searches)
     covered = ", ".join(sorted([*finder.labels, *software, *data_names]))
-    digest = environment.digest or f"{UNRECORDED_ENVIRONMENT}-{environment.software_digest}"
-    logger.info("the %s stage has environment %s: %s", stage_name, digest, covered)
+    logger.info("the %s stage has environment %s: %s", stage_name, environment.get_recorded_digest(), covered)
     return environment
+
+
+def _is_unchecked_data(file: SoftwareFile, unchecked_inputs: Iterable[str]) -> bool:
+    return file.is_data and any(map(Path(file.path).is_relative_to, unchecked_inputs))
 
 
 def _describe_data(
@@ -227,15 +218,30 @@ def _describe_data(
 
 
 def _find_software(
-    spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
+    spec: PipelineSpec,
+    stage_name: str,
+    directory: Path | None,
+    index: SoftwareIndex,
+    searches: list[DirectorySearch],
 ) -> SoftwareFinder:
-    """If inspection fails, a declared environment stands for all software."""
+    """If inspection fails, a declared environment stands for all software.
+
+    `searches` is filled even then, since the cause may be a module that is not yet installed.
+    """
+    is_declared = bool(spec.stages[stage_name].environment)
     try:
-        (finder := SoftwareFinder(spec, stage_name, directory, index)).find_software()
+        finder = SoftwareFinder(spec, stage_name, directory, index)
+        try:
+            finder.find_software()
+        finally:
+            for search in finder.lookups.iterate_searches():
+                if not (is_declared and _SYSTEM_SOFTWARE.match(f"{search.directory}/")):
+                    searches.append(search)
     except MountTimeoutError:  # The declaration alone would give this worker other software digits.
+        searches[:] = [search for search in searches if not search.is_named]
         raise
     except _INSPECTION_ERRORS as error:
-        if not spec.stages[stage_name].environment:
+        if not is_declared:
             raise OpaqueEnvironmentError(f"{error}; set the key `environment`") from error
         logger.info("the %s stage's software is known only by its declaration: %s", stage_name, error)
         return SoftwareFinder(spec, stage_name, directory, index)  # A partial result depends on set order.

@@ -10,7 +10,7 @@ import re
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import product
 from pathlib import Path
 
@@ -23,8 +23,9 @@ from skyledger.pipeline.environment.libraries import (
     SoftwareFile,
 )
 from skyledger.pipeline.environment.mounts import check_mounts, read_mount
-from skyledger.pipeline.environment.programs import ProgramIndex
+from skyledger.pipeline.environment.programs import ProgramIndex, is_code_file
 from skyledger.pipeline.environment.references import References
+from skyledger.pipeline.environment.searches import Lookups
 from skyledger.pipeline.environment.variables import find_variable_names, omit_login_names
 from skyledger.pipeline.imports import find_module_file
 from skyledger.pipeline.versions import find_code_files, find_stage_files
@@ -35,7 +36,7 @@ _OTHER_INTERPRETERS = ("Rscript", "idl", "java", "julia", "matlab", "octave", "p
 _SYSTEM_DIRECTORIES = ("/usr/bin/", "/usr/sbin/", "/bin/", "/sbin/")
 _PYTHON_LINE = re.compile(rb"#!.*python[\d.]*")  # An installer writes its own location into this line.
 _SHARED_LIBRARY = re.compile(r"=> (/.*) \(0x")  # In the output of ldd.
-_CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".R", ".jl", ".awk", ".jar", ".so")
+_SHARED_LIBRARY_NAME = re.compile(r"(\S+) => ")  # It also matches one that is not found.
 _IGNORED_MODULES = sys.stdlib_module_names | {"skyledger", "__main__", "__pycache__"}
 # Libraries name these tools, or have plugins for them.
 _DEVELOPMENT_TOOLS = {"IPython", "mypy", "pip", "py", "pytest", "setuptools", "sphinx"}
@@ -65,6 +66,7 @@ class SoftwareFinder:
         self.labels: set[str] = set()  # The versions of the interpreters.
         self.groups: dict[str, list[SoftwareFile]] = {}  # By the path of a program or library.
         self.variable_names: set[str] = set()  # The covered software may read these environment variables.
+        self.lookups = Lookups()
         self._stage = spec.stages[stage_name]
         self._parameters = spec.get_parameters(stage_name)
         self._parameter_words = references.list_words(repr(self._parameters))
@@ -79,6 +81,7 @@ class SoftwareFinder:
             if path.suffix == ".py"
         }
         self._programs = ProgramIndex()
+        self.lookups.program_directories |= set(map(Path, self._programs.all_directories))
         self._library_words: set[str] = set()  # A library may run or load these names.
         self._index = index
         self._interpreters: dict[str, Interpreter] = {}
@@ -109,6 +112,7 @@ class SoftwareFinder:
             listing = subprocess.run(["ldd", *self._binary_paths], capture_output=True, check=False).stdout
             for path in _SHARED_LIBRARY.findall(os.fsdecode(listing)):
                 self.groups[path] = [SoftwareFile(os.path.basename(path), path)]
+            self.lookups.program_words.update(_SHARED_LIBRARY_NAME.findall(os.fsdecode(listing)))
 
     def list_paths(self) -> set[str]:
         """Return the files that `labels` and `groups` cover."""
@@ -136,7 +140,7 @@ class SoftwareFinder:
             # Inspecting it would run a program that `allowed_pipelines` has not allowed.
             raise OpaqueEnvironmentError("a parameter names a Python interpreter")
         for path in map(Path, self._code_paths):
-            if not _is_code_file(path) and path.stat().st_size <= MAX_SETTINGS_BYTES:
+            if not is_code_file(path) and path.stat().st_size <= MAX_SETTINGS_BYTES:
                 words |= references.list_setting_words(text := path.read_text(errors="replace"))
                 self.variable_names |= find_variable_names(text)
         self.variable_names |= find_variable_names(repr(self._parameters))
@@ -174,6 +178,7 @@ class SoftwareFinder:
         if program not in self._interpreters:
             self._interpreters[program] = self._index.open_interpreter(program, search_path)
             self.labels.add(f"python {self._interpreters[program].version}")
+            self.lookups.module_directories.update(map(Path, self._interpreters[program].search_path))
 
     def _follow_words(self) -> None:
         """One file may hold the name of a program that another file uses."""
@@ -181,14 +186,12 @@ class SoftwareFinder:
         if not any(found.executes_files for _, found in sources):
             return
         for directory, found in sources:
-            for path in filter(os.path.isfile, self._list_paths(found.sourced_words, directory)):
+            self.lookups.sourced_paths.update(paths := self._list_paths(found.sourced_words, directory))
+            for path in filter(os.path.isfile, paths):
                 self._add_program(path)
             key = directory, len(self._search_directories)
             words = [word for word in found.words if self._mark_visited("word", word, key)]
-            paths = [
-                *filter(_is_code_file, self._list_paths(words, directory)),
-                *self._programs.find_files(words),
-            ]
+            paths = self._find_programs(words, directory)
             for item, word in product(self._search_directories, words):
                 if "/" not in word and os.access(item / word, os.X_OK):
                     paths.append(item / word)
@@ -199,12 +202,22 @@ class SoftwareFinder:
                 raise OpaqueEnvironmentError(f"the stage may run {path}, but does not name it")
             self._add_program(path)
 
+    def _find_programs(self, words: Collection[str], directory: Path | None) -> list[Path]:
+        self.lookups.program_words.update(words)
+        self.lookups.program_paths.update(paths := self._list_paths(words, directory))
+        return [*filter(is_code_file, paths), *self._programs.find_files(words)]
+
     def _find_joined_paths(self) -> list[Path]:
         """Return the programs whose directory is one word, and whose name is another."""
         names = {os.path.basename(word) for _, found in self._sources for word in found.words}
         roots = {
             path for directory, found in self._sources for path in self._list_paths(found.words, directory)
         }
+        self.lookups.joined_names |= names
+        self.lookups.joined_roots |= self._search_directories | {
+            path for _, found in self._sources for path in _expand_words(found.words, None)
+        }
+        self.lookups.joined_roots.update(filter(os.path.isdir, roots - self.lookups.joined_roots))
         return read_mount(  # A client may have cached a directory's attributes, but not its entries.
             "a directory that the stage names",
             lambda: [path for root in roots for path in self._programs.find_programs_under(root, names)],
@@ -214,8 +227,7 @@ class SoftwareFinder:
         """Cover what a library may run, by its own or the stage's name, and what those scripts name."""
         words = self._library_words.union(*(found.words for _, found in self._sources))
         words -= _DEVELOPMENT_TOOLS | _IGNORED_MODULES
-        paths = [*filter(_is_code_file, self._list_paths(words, None)), *self._programs.find_files(words)]
-        for path in paths + self._find_joined_paths():
+        for path in self._find_programs(words, None) + self._find_joined_paths():
             if _PYTHON_PROGRAM.fullmatch(path.name) or not self._mark_visited("library program", path):
                 continue
             start = self._add_program_file(path)
@@ -234,10 +246,6 @@ class SoftwareFinder:
             return
         if path.name in _OTHER_INTERPRETERS:
             raise OpaqueEnvironmentError(f"the libraries of {path} cannot be inspected")
-        # A new file in an earlier directory of PATH would replace the program.
-        self.groups[path.name] = [
-            SoftwareFile("", f"{item}/{path.name}") for item in self._programs.directories
-        ]
         if b"\0" in (start := self._add_program_file(path)):
             return
         directory, python_line = path.resolve().parent, _PYTHON_LINE.match(start)
@@ -269,13 +277,18 @@ class SoftwareFinder:
         words = set[str]().union(*(found.words for _, found in self._sources))
         self._add_optional_modules(words)
         self._add_plugins(words)
+        self.lookups.module_directories.update(directories)
         if any(found.computes_imports for _, found in self._sources):
+            self.lookups.imports_any_module = True
             for interpreter in interpreters:
                 self._optional_modules.update(interpreter.list_modules(directories))
         for name, is_optional in [*product(self._modules, [False]), *product(self._optional_modules, [True])]:
             top_name = name.partition(".")[0]
             if top_name in _IGNORED_MODULES or not all(map(str.isidentifier, name.split("."))):
                 continue
+            self.lookups.module_names.add(top_name)
+            if not is_optional:
+                self.lookups.imported_names.add(top_name)
             for interpreter in interpreters:
                 if self._mark_visited("module", name, is_optional, interpreter, len(directories)):
                     for location in interpreter.locate_module(top_name, directories):
@@ -286,6 +299,9 @@ class SoftwareFinder:
         if is_optional and module_name == location.name and not any(location.glob("__init__.*")):
             return  # A word such as `data` names a directory that is not a package.
         root, names = location.parent, [*module_name.split("."), "__main__"]
+        if len(names) > 2 and location.is_dir() and not any(location.glob("__init__.*")):
+            self.lookups.module_directories.add(location)  # A namespace package.
+            self.lookups.module_names.add(names[1])
         candidates = (find_module_file(".".join(names[: index + 1]), root) for index in range(len(names)))
         paths = list(filter(None, candidates))
         own_paths = [path for path in paths if os.path.realpath(path) in self._code_paths]
@@ -305,9 +321,11 @@ class SoftwareFinder:
             files = [file for file in files if file.path not in recorded]
         elif is_own:  # The package's other modules may belong to the other stage.
             files = [file for file in files if not file.path.endswith(".py")]
+        elif library.is_dir():
+            self.lookups.package_directories.update(Path(file.path).parent for file in files)
         for file in files:
             if os.path.realpath(file.path) not in self._code_paths:
-                self.groups.setdefault(str(library), []).append(file)
+                self.groups.setdefault(str(library), []).append(_classify_file(file))
         self._binary_paths |= {file.path for file in files if file.path.endswith(".so")}
         self._add_optional_references(files)
 
@@ -317,7 +335,9 @@ class SoftwareFinder:
             if found.uses_own_path and not package and os.path.realpath(path) not in self._code_paths:
                 for data_path in filter(os.path.isfile, self._list_paths(found.words, path.parent)):
                     if data_path.is_relative_to(path.parent):
-                        self.groups[str(data_path)] = [SoftwareFile(data_path.name, str(data_path))]
+                        self.groups[str(data_path)] = [
+                            _classify_file(SoftwareFile(data_path.name, str(data_path)))
+                        ]
 
     def _add_distribution(self, distribution: Distribution, *, is_optional: bool) -> None:
         """An optional dependency's own optional imports are not followed, since they reach every library."""
@@ -347,6 +367,7 @@ class SoftwareFinder:
         self._optional_modules |= {name for name in names if name.split(".")[0] not in self._ignored_names}
 
     def _add_plugins(self, groups: set[str]) -> None:
+        self.lookups.plugin_groups |= groups
         for interpreter in self._interpreters.values():
             self._optional_modules |= {module for group, module in interpreter.plugins if group in groups}
 
@@ -373,6 +394,7 @@ def _is_used_source(file: SoftwareFile) -> bool:
     return file.path.endswith(".py") and not _UNUSED_SOURCE.search(file.name)
 
 
-def _is_code_file(path: Path) -> bool:
-    """Other files may be logs or outputs, which would change the digest in every campaign."""
-    return os.path.isfile(path) and (path.suffix in _CODE_SUFFIXES or os.access(path, os.X_OK))
+def _classify_file(file: SoftwareFile) -> SoftwareFile:
+    path = Path(file.path)
+    is_code = is_code_file(path) or path.suffix in (".pyc", ".zip", ".egg", ".whl") or ".so" in path.suffixes
+    return file._replace(is_data=not is_code)

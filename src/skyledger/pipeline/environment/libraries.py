@@ -23,11 +23,12 @@ MAX_REHASHED_BYTES = 1 << 20  # A larger file that is as old as its RECORD has t
 _LOCATOR_SCRIPT = """
 import sys
 sys.path[:] = sys.argv[1:] or filter(None, sys.path)
-import importlib.machinery, importlib.metadata, importlib.util, json, os, pkgutil
+import importlib.machinery, importlib.metadata, importlib.util, json, os, pkgutil, site
 standard_paths = [os.path.dirname(os.__file__) + suffix for suffix in ("", "/lib-dynload")]
 points = [point for item in importlib.metadata.distributions() for point in item.entry_points]
 plugins = [(point.group, point.value.split(":")[0]) for point in points if point.group != "console_scripts"]
-print(json.dumps([sys.version.split()[0], plugins]), flush=True)
+roots = sys.path + [site.getusersitepackages()] * bool(site.ENABLE_USER_SITE)
+print(json.dumps([sys.version.split()[0], plugins, roots]), flush=True)
 for line in sys.stdin:
     name, *directories = json.loads(line)
     if name:
@@ -53,6 +54,7 @@ class SoftwareFile(NamedTuple):
     path: str
     sha256: str = ""  # Hexadecimal. If it is empty, the file is hashed from `offset`.
     offset: int = 0
+    is_data: bool = False  # It is neither code nor part of a distribution, so jobs may write it.
 
 
 class Interpreter:
@@ -68,7 +70,8 @@ class Interpreter:
         )
         processes.enter_context(self._process)
         self._get_reply = functools.cache(self._send_query)
-        self.version, self.plugins = self._read_reply()  # Each plugin is an entry point's group and module.
+        # Each plugin is an entry point's group and module.
+        self.version, self.plugins, self.search_path = self._read_reply()
 
     def _read_reply(self) -> Any:
         assert self._process.stdout is not None

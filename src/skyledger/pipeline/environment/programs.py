@@ -6,13 +6,14 @@ import os
 import shutil
 import sys
 import sysconfig
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from pathlib import Path
 
 from skyledger.system.process import select_job_overrides
 
 MAX_LISTED_ENTRIES = 2_000  # A larger directory holds data.
+_CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".R", ".jl", ".awk", ".jar", ".so")
 _LIBRARY_DIRECTORIES = (
     f"{sys.prefix}/lib",
     "/usr/local/lib",
@@ -35,17 +36,12 @@ class ProgramIndex:
             *_LIBRARY_DIRECTORIES,
         ]
         self.directories = {item for path in self._search_paths for item in path.split(os.pathsep)}
-        self._list_entries = functools.cache(_list_entries)
-        self._names: set[str] = set()
-        for directory in self.directories.union(self._library_directories):
-            with contextlib.suppress(OSError):
-                self._names.update(os.listdir(directory))
+        self._list_entries = functools.cache(list_entries)
+        self.all_directories = self.directories.union(self._library_directories)
+        self._names = {name for directory in self.all_directories for name in list_names(directory)}
 
     def find_files(self, words: Iterable[str]) -> Iterator[Path]:
-        """A word such as `calibrate-` or `libfit.so` stands for each name that starts with it."""
-        words = set(words)
-        prefixes = tuple(word for word in words if word.endswith(("-", "_", ".so")) and word.strip("-_"))
-        for name in filter(lambda name: name in words or name.startswith(prefixes), self._names):
+        for name in filter(build_name_filter(words), self._names):
             programs = filter(None, (shutil.which(name, path=path) for path in self._search_paths))
             yield from (Path(program).absolute() for program in programs)
             if ".so" in name:
@@ -60,7 +56,26 @@ class ProgramIndex:
                 yield from (path for path in paths if path.is_file() and os.access(path, os.X_OK))
 
 
-def _list_entries(directory: Path) -> set[str]:
+def is_code_file(path: Path) -> bool:
+    """Other files may be logs or outputs, which would change the digest in every campaign."""
+    return os.path.isfile(path) and (path.suffix in _CODE_SUFFIXES or os.access(path, os.X_OK))
+
+
+def build_name_filter(words: Iterable[str]) -> Callable[[str], bool]:
+    """A word such as `calibrate-` or `libfit.so` stands for each name that starts with it."""
+    words = set(words)
+    prefixes = tuple(word for word in words if word.endswith(("-", "_", ".so")) and word.strip("-_"))
+    return lambda name: name in words or name.startswith(prefixes)
+
+
+def list_names(directory: str | Path) -> list[str]:
+    with contextlib.suppress(OSError):
+        return os.listdir(directory)
+    return []
+
+
+def list_entries(directory: Path) -> set[str]:
+    """Return no name if `directory` has over `MAX_LISTED_ENTRIES`."""
     with contextlib.suppress(OSError), os.scandir(directory) as entries:
         names = {entry.name for entry in islice(entries, MAX_LISTED_ENTRIES + 1)}
         if len(names) <= MAX_LISTED_ENTRIES:

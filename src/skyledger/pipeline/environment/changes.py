@@ -1,0 +1,83 @@
+"""Detects that a software file has changed, even if the change has been reverted."""
+
+import contextlib
+import os
+import stat
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from skyledger.pipeline.directory_changes import MAX_TIMESTAMP_SKEW_NS
+from skyledger.system.file_versions import list_traversed_paths
+
+
+class _PathState(NamedTuple):
+    size: int
+    inode: int
+    modified_ns: int
+    changed_ns: int
+    has_other_links: bool
+    is_directory: bool
+
+
+class PathSnapshot:
+    """The state of files, and of the directories and symbolic links that lead to them. Methods block."""
+
+    def __init__(self, paths: Iterable[str]) -> None:
+        self._states = {str(path): _read_state(path) for path in list_traversed_paths(map(Path, paths))}
+        self._parent_times = {
+            path: _read_modified_ns(path) for path in set(map(os.path.dirname, self._states))
+        }
+
+    def iterate_changed_paths(self) -> Iterator[str]:
+        for path, before in self._states.items():
+            if (after := _read_state(path)) != before and self._is_change(path, before, after):
+                yield path
+
+    def _is_change(self, path: str, before: _PathState | None, after: _PathState | None) -> bool:
+        if before is None or after is None or before.is_directory != after.is_directory:
+            return True
+        if after.is_directory:  # Its entries may change. A rename sets only its ctime.
+            may_be_renamed = after.changed_ns > max(
+                before.changed_ns, after.modified_ns + MAX_TIMESTAMP_SKEW_NS
+            )
+        elif before[:3] != after[:3] or not (before.has_other_links or after.has_other_links):
+            return True
+        else:  # Installers that share files between environments add hard links, which set the ctime too.
+            may_be_renamed = True
+        parent = os.path.dirname(path)
+        return may_be_renamed and _read_modified_ns(parent) != self._parent_times[parent]
+
+
+def find_written_path(paths: Iterable[str], start_ns: int) -> str | None:
+    """Return a path that was created or written since the Unix time `start_ns`.
+
+    A time in the future is ignored, or a file server's clock could prevent every load.
+    """
+    for path in paths:
+        if state := _read_state(path):
+            written_ns = state.modified_ns if state.has_other_links else state.changed_ns
+            if not state.is_directory and start_ns <= written_ns <= time.time_ns():
+                return path
+    return None
+
+
+def _read_state(path: str | Path) -> _PathState | None:
+    with contextlib.suppress(OSError):
+        status = os.lstat(path)
+        return _PathState(
+            status.st_size,
+            status.st_ino,
+            status.st_mtime_ns,
+            status.st_ctime_ns,
+            status.st_nlink > 1,
+            stat.S_ISDIR(status.st_mode),
+        )
+    return None
+
+
+def _read_modified_ns(directory: str | Path) -> int | None:
+    with contextlib.suppress(OSError):
+        return os.stat(directory).st_mtime_ns
+    return None

@@ -1,0 +1,147 @@
+"""Detects new software where a measurement searched: a first installation, or one that shadows another."""
+
+import contextlib
+import logging
+import os
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from skyledger.pipeline.environment.mounts import MountTimeoutError, read_mount
+from skyledger.pipeline.environment.programs import build_name_filter, is_code_file, list_entries, list_names
+from skyledger.system.file_versions import FileVersion, read_file_version
+
+logger = logging.getLogger(__name__)
+
+_MODULE_SUFFIXES = (".py", ".pyc", ".so")
+_PLUGIN_GROUP = re.compile(r"^\[(?!console_scripts)(.*)\]", re.MULTILINE)  # In entry_points.txt.
+
+
+@dataclass(slots=True, eq=False)
+class DirectorySearch:
+    directory: Path
+    list_names: Callable[[Path], Iterable[str]]  # Returns the directory's entries that the stage may use.
+    is_software: Callable[[Path], bool]
+    is_named: bool = False  # The directory is on no search path, so jobs may not need its mount.
+    _version: FileVersion | None = None
+    _candidates: list[Path] = field(default_factory=list)
+
+    def list_software(self, known_paths: set[Path], *, ignores_cache: bool) -> list[Path]:
+        """An entry can become software without a change of the directory, as through `chmod +x`."""
+        version = read_file_version(self.directory)
+        if version != self._version or (version and ignores_cache):
+            paths = (self.directory / name for name in self.list_names(self.directory))
+            self._candidates, self._version = list(filter(os.path.lexists, paths)), version
+        return [path for path in self._candidates if path not in known_paths and self.is_software(path)]
+
+
+@dataclass(slots=True)
+class Lookups:
+    """The names that a measurement searched for, and where, whether or not it found them."""
+
+    program_words: set[str] = field(default_factory=set)
+    program_directories: set[Path] = field(default_factory=set)  # Also those of shared libraries.
+    program_paths: set[Path] = field(default_factory=set)
+    sourced_paths: set[Path] = field(default_factory=set)
+    joined_names: set[str] = field(default_factory=set)  # Each may be in one of `joined_roots`, or its bin.
+    joined_roots: set[Path] = field(default_factory=set)
+    module_names: set[str] = field(default_factory=set)
+    imported_names: set[str] = field(default_factory=set)  # A subset, which may be namespace packages.
+    imports_any_module: bool = False
+    plugin_groups: set[str] = field(default_factory=set)
+    module_directories: set[Path] = field(default_factory=set)
+    package_directories: set[Path] = field(default_factory=set)  # Those of libraries without a RECORD.
+
+    def iterate_searches(self) -> Iterator[DirectorySearch]:
+        is_program_name = build_name_filter(self.program_words)
+        for directory in self.program_directories if self.program_words else ():
+            yield DirectorySearch(
+                directory, lambda path: filter(is_program_name, list_names(path)), _is_program
+            )
+        for directory in self.module_directories:
+            yield DirectorySearch(directory, self._list_module_names, self._is_module)
+        for directory in self.package_directories:
+            yield DirectorySearch(directory, _list_identifiers, self._is_module)
+        for root in self.joined_roots:
+            for directory in (root, root / "bin"):
+                yield DirectorySearch(
+                    directory,
+                    lambda path: list_entries(path) & self.joined_names,
+                    _is_executable,
+                    is_named=True,
+                )
+        yield from _group_paths(self.program_paths, is_code_file)
+        yield from _group_paths(self.sourced_paths, os.path.isfile)
+
+    def _list_module_names(self, directory: Path) -> Iterator[str]:
+        yield from (name for name in list_names(directory) if self._adds_modules(directory / name))
+        for name in _list_identifiers(directory):
+            if self.imports_any_module or name.partition(".")[0] in self.module_names:
+                yield name
+
+    def _adds_modules(self, path: Path) -> bool:
+        """An editable installation or a plugin adds no entry with the name of a module that is searched."""
+        if path.suffix != ".dist-info":
+            return False
+        if path.name.partition("-")[0] in self.module_names:
+            return True
+        with contextlib.suppress(OSError):
+            text = (path / "entry_points.txt").read_text(errors="replace")
+            return not self.plugin_groups.isdisjoint(_PLUGIN_GROUP.findall(text))
+        return False
+
+    def _is_module(self, path: Path) -> bool:
+        if not os.path.isdir(path):
+            return path.suffix in _MODULE_SUFFIXES
+        is_package = path.name in self.imported_names or os.path.isfile(path / "__init__.py")
+        return is_package or path.suffix == ".dist-info"
+
+
+def _list_identifiers(directory: Path) -> list[str]:
+    return [name for name in list_names(directory) if name.partition(".")[0].isidentifier()]
+
+
+def _group_paths(paths: Iterable[Path], is_software: Callable[[Path], bool]) -> Iterator[DirectorySearch]:
+    """A named directory may hold millions of data files, so it is not listed."""
+    names: defaultdict[Path, list[str]] = defaultdict(list)
+    for path in paths:
+        names[path.parent].append(path.name)
+    return (DirectorySearch(parent, names.__getitem__, is_software, is_named=True) for parent in names)
+
+
+def _is_executable(path: Path) -> bool:
+    return os.path.isfile(path) and os.access(path, os.X_OK)
+
+
+def _is_program(path: Path) -> bool:
+    return os.path.isfile(path) if ".so" in path.name else _is_executable(path)
+
+
+class SearchMonitor:
+    """Methods block, and are not thread-safe."""
+
+    def __init__(self, searches: Iterable[DirectorySearch] = ()) -> None:
+        self.searches = list(searches)
+        self.known_paths: set[Path] = set()
+        self.known_paths = set(self.list_new_paths())
+
+    def list_new_paths(self, *, ignores_cache: bool = False) -> list[Path]:
+        """A directory's version misses an entry that is added within the resolution of its timestamps."""
+
+        def iterate_paths(*, is_named: bool) -> Iterator[Path]:
+            for search in self.searches:
+                if search.is_named == is_named:
+                    yield from search.list_software(self.known_paths, ignores_cache=ignores_cache)
+
+        paths = list(iterate_paths(is_named=False))
+        if any(search.is_named for search in self.searches):
+            try:
+                paths += read_mount(
+                    "a directory that the stage names", lambda: list(iterate_paths(is_named=True))
+                )
+            except MountTimeoutError as error:
+                logger.warning("only the search paths are now watched for new software: %s", error)
+                self.searches = [search for search in self.searches if not search.is_named]
+        return paths

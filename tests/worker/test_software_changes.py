@@ -1,0 +1,71 @@
+"""An attempt counts only if its software has not changed since the load (R19)."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.loop import run_simulation
+from tests.worker.site import IMAGE_BLOCK
+
+SOURCE = """
+import asyncio, pathlib, subprocess
+
+async def image(job):
+    await asyncio.sleep(0.2)
+    gain = pathlib.Path("{path}").read_bytes()
+    await asyncio.sleep(0.2)
+    return {{"image": gain, "mask": b""}}
+
+def patch(job): ...
+"""
+
+
+@pytest.fixture
+def program(tmp_path_factory):
+    (path := tmp_path_factory.mktemp("programs") / "gain.sh").write_text("1")
+    return path
+
+
+@pytest.mark.parametrize("upgrade", ["2", None])
+def test_attempt_during_a_reverted_upgrade_is_discarded(install_pipeline, program, upgrade):
+    async def revert_upgrade():
+        async with site.start_worker(1, is_inline=True):
+            await asyncio.sleep(3)
+            site.grant_lease(IMAGE_BLOCK, [0])
+            while not site.polls[-1].leases:
+                await asyncio.sleep(0.01)
+            program.write_text(upgrade) if upgrade else program.unlink()
+            await asyncio.sleep(0.3)
+            program.write_text("1")
+            await site.wait_until_idle()
+            assert not site.list_done_jobs() and not site.failures
+            assert any(str(program) in (poll.problem or "") for poll in site.polls)
+            await asyncio.sleep(10)
+            await site.run_block(IMAGE_BLOCK)
+
+    site = install_pipeline(SOURCE.format(path=program))
+    run_simulation(revert_upgrade())
+    assert set(site.read_outputs(IMAGE_BLOCK, "image")) == {b"1"}
+    (digest,) = set(site.seal_block(IMAGE_BLOCK)["environment_digest"].to_pylist())
+    assert len(digest) == 64
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_load_waits_for_a_removed_file_until_a_timeout(install_pipeline, program, monkeypatch, is_restored):
+    async def remove_program():
+        async with site.start_worker(1, is_inline=True):
+            await asyncio.sleep(3)
+            environments = site.polls[-1].environments
+            program.unlink()
+            await asyncio.sleep(40)
+            assert site.polls[-1].pipeline_version is None
+            assert f"{program} is absent" in site.polls[-1].problem
+            if is_restored:
+                program.write_text("1")
+            await asyncio.sleep(8 if is_restored else 30)
+            assert site.polls[-1].pipeline_version and not site.polls[-1].problem
+            assert (site.polls[-1].environments == environments) == is_restored
+
+    monkeypatch.setattr("skyledger.pipeline.environment.digests.Environment.needs_check", lambda *_: True)
+    site = install_pipeline(SOURCE.format(path=program))
+    run_simulation(remove_program())
