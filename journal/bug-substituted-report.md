@@ -2,8 +2,14 @@
 
 Listed as W11, from the manual.
 
-**Cause.** A site's replicated state keeps 128 reports for each cause, so that millions of failures cannot grow it without bound. The command says when it substitutes one.
+**Cause.** A site's replicated state keeps 128 reports for each cause, so that millions of failures cannot grow it without bound. The command substituted another job's report for a dropped one.
 
-**Open.** Keeping every report needs an index of failure logs in the stores, which would be a new feature. Printing nothing instead would take information away.
+**Fix.** The registry answers with the cause alone, and the client only names the site, so an earlier build's substitute is not shown either.
+It also does so if other selected jobs have reports, which used to hide the gap.
 
-**Test.** `tests/known_bugs/test_operations.py`.
+**Cost.** A program that read a substitute from `--json` gets no attempt, and the key `sites_with_dropped_reports`.
+
+**Open.** A dropped report cannot be retrieved; `jobs retry` gives a new one. Files are addressed by digest, so even a pointer takes about 50 bytes of replicated state for each failed job.
+An index of reports in the stores would be a new feature.
+
+**Tests.** `tests/simulation/test_triage.py` and `tests/registry/test_failures.py`; `tests/known_bugs/test_operations.py` for the open part.

@@ -10,7 +10,7 @@ from tests.registry.fixtures import SiteHarness, build_strip_graph
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="5.17: `jobs logs` gets another job's report")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="5.17: a site drops a failed job's report")
 def test_each_exhausted_job_has_its_own_report():
     graph = build_strip_graph(2)
     site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph, max_attempts=1))

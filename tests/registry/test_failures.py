@@ -12,7 +12,7 @@ from skyledger.registry.failure_queries import (
     list_failure_reports,
     list_policy_exclusions,
 )
-from skyledger.registry.failures import MAX_CAUSES, MAX_REPORTS_PER_CAUSE, normalize_cause
+from skyledger.registry.failures import MAX_CAUSES, MAX_REPORTS_PER_CAUSE, OTHER_CAUSES, normalize_cause
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, NORTHMOOR, P0, P1, PIPELINE, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
 
@@ -159,6 +159,7 @@ def test_failure_state_is_bounded_and_keeps_exact_counts_in_a_snapshot():
     for job, is_substitute in ((499, False), (100, True)):
         (report,) = list_failure_reports(site.campaign, {I1: BitMap([job])})
         assert report.is_substitute == is_substitute
+        assert report.failure.message == (OTHER_CAUSES if is_substitute else "x" * (job + 1))
 
 
 def test_transient_failures_do_not_displace_the_report_of_an_exhausted_job():

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -36,10 +37,13 @@ async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: Simu
     client = await JobsClient.connect(cluster.operators[LYRA], None)
     (cause,) = triage.summarize_failures(await client.list_failures())
     assert (cause.cause, cause.exhausted_job_count) == ("RuntimeError: cannot read <path>", 2)
-    (attempt,) = await triage.read_logs(client, {first.block: BitMap([first.job])}, limit=1)
+    answer = await triage.read_logs(client, {first.block: BitMap([first.job])}, limit=1)
+    (attempt,) = answer["attempts"]
     assert attempt.attempt == cluster.settings.policy.max_attempts and "Traceback" in attempt.message
     for log in (None, attempt.message):
-        assert "\n".join(format_logs({"attempts": [replace(attempt, log=log)]})).count("Traceback") == 1
+        assert (
+            "\n".join(format_logs(answer | {"attempts": [replace(attempt, log=log)]})).count("Traceback") == 1
+        )
     explanations = await explain_exposure(client, build_shared_expander(cluster.plan), exposure_id, 1)
     assert [(item.state, item.detectors, item.job_count) for item in explanations] == [("exhausted", [1], 1)]
     assert "cannot read /raw/1.fits" in explanations[0].detail
@@ -122,3 +126,20 @@ async def test_sealed_block_without_a_receipt_shows_its_age_and_cause(cluster: S
     (group,) = await client.explain_jobs({offer.seal.manifest.block: BitMap([0])})
     assert group.state == "sealed"
     assert re.fullmatch(r"has waited [34] s for a receipt; .* failed: .*injected refusal", group.detail)
+
+
+@pytest.mark.slow
+@simulate_cluster()
+async def test_logs_of_a_job_never_show_another_jobs_report(cluster: SimulatedCluster) -> None:
+    exposure_id = int(cluster.plan.exposures.ids[0])
+    messages = [f"cannot read /raw/{index}.fits" for index in (0, 1)]
+    cluster.pipeline.failing_jobs = {(exposure_id, index): text for index, text in enumerate(messages)}
+    with mock.patch("skyledger.registry.failures.MAX_REPORTS_PER_CAUSE", 1):
+        await cluster.submit_campaign()
+        await wait_until_blocked(cluster)
+    client, texts = await JobsClient.connect(cluster.operators[LYRA], None), []
+    for index, job in enumerate(find_image_jobs(build_shared_expander(cluster.plan), exposure_id)):
+        answer = await triage.read_logs(client, {job.block: BitMap([job.job])}, limit=3)
+        texts.append("\n".join(format_logs(answer)))
+        assert messages[1 - index] not in texts[-1] + str(answer)
+    assert sorted("was not kept" in text for text in texts) == [False, True]

@@ -89,9 +89,7 @@ def show_logs(
     async def build_answer(client: JobsClient) -> Answer:
         groups = await client.list_failures(causes or ())
         failed = merge_job_sets(item for _, group in groups for item in (*group.exhausted, *group.retrying))
-        return {
-            "attempts": await triage.read_logs(client, await _apply_filter(client, job_filter, failed), limit)
-        }
+        return await triage.read_logs(client, await _apply_filter(client, job_filter, failed), limit)
 
     _run_command(build_answer, jobs_output.format_logs, cluster_path, site, campaign, as_json)
 

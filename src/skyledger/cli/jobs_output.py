@@ -38,15 +38,18 @@ def format_failures(answer: Mapping[str, Any]) -> Iterator[str]:
 
 
 def format_logs(answer: Mapping[str, Any]) -> Iterator[str]:
-    if not answer["attempts"]:
+    if sites := answer["sites_with_dropped_reports"]:
+        yield (
+            f"the latest report of a selected job was not kept at {', '.join(sites)}; "
+            "`skyledger jobs why` shows a job's cause, and `skyledger jobs retry` gives it a new report"
+        )
+    elif not answer["attempts"]:
         yield "no selected job has failed and still lacks an outcome"
     for item in answer["attempts"]:
         yield (
             f"=== {_join_names(item.jobs, item.job_count)}: attempt {item.attempt} on {item.worker} "
             f"({item.site}, epoch {item.epoch}, version {item.pipeline_version})"
         )
-        if item.is_substitute:
-            yield "The selected job's report was not kept. This one has the same cause."
         if item.log is None:
             yield item.message
         else:

@@ -15,6 +15,7 @@ from skyledger.protocol import jobs as protocol
 from skyledger.protocol.control import ExcludeJobs, JobSet, RetryJobs
 from skyledger.protocol.jobs import FailureGroup, FailureReport, JobGroup, JobQuery
 from skyledger.protocol.operator import GET_OUTLINE, CampaignOutline, CampaignQuery
+from skyledger.protocol.work import Failure
 from skyledger.system.clock import get_time
 from skyledger.system.errors import SkyledgerError
 
@@ -70,15 +71,17 @@ class JobsClient:
             or any(text == compute_cause_id(group.cause) or text in group.cause for text in causes)
         ]
 
-    async def list_reports(self, jobs: Jobs, limit: int) -> list[tuple[str, FailureReport]]:
-        """Return up to `limit` failed attempts of `jobs` with their sites, highest attempt first."""
+    async def list_reports(self, jobs: Jobs, limit: int) -> tuple[list[tuple[str, Failure]], list[str]]:
+        """Return the `limit` highest failed attempts of `jobs` by site, and the sites that dropped one."""
         reports: list[tuple[str, FailureReport]] = []
         for job_sets in _split_jobs(jobs):
-            if len(reports) < limit:
+            if sum(not report.is_substitute for _, report in reports) < limit:
                 reports += await self._call_sites(
                     protocol.LIST_FAILURE_REPORTS, JobQuery(self.campaign.name, job_sets)
                 )
-        return sorted(reports, key=lambda item: (item[1].is_substitute, -item[1].failure.attempt))[:limit]
+        failures = [(site, report.failure) for site, report in reports if not report.is_substitute]
+        sites = sorted({site for site, report in reports if report.is_substitute})
+        return sorted(failures, key=lambda item: -item[1].attempt)[:limit], sites
 
     async def explain_jobs(self, jobs: Jobs) -> list[JobGroup]:
         groups: list[JobGroup] = []

@@ -3,13 +3,15 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 from pyroaring import BitMap
 
 from skyledger.client.jobs import Jobs, JobsClient, compute_cause_id, count_jobs, merge_job_sets
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.jobs import FailureGroup, FailureReport
+from skyledger.protocol.jobs import FailureGroup
+from skyledger.protocol.work import Failure
 
 MAX_EXAMPLES = 5
 
@@ -30,7 +32,7 @@ class CauseSummary(msgspec.Struct):
 class AttemptLog(msgspec.Struct):
     jobs: list[str]  # The first few of the `job_count` that failed together.
     job_count: int
-    is_substitute: bool  # The requested job's report was not kept; this one has the same cause.
+    is_substitute: bool  # Always false. It remains a key of `--json`.
     site: str
     epoch: int
     attempt: int
@@ -49,9 +51,10 @@ def summarize_failures(groups: Sequence[tuple[str, FailureGroup]]) -> list[Cause
     return sorted(map(_summarize_cause, by_cause.values()), key=lambda summary: -sum(summary.sites.values()))
 
 
-async def read_logs(client: JobsClient, jobs: Jobs, limit: int) -> list[AttemptLog]:
-    reports = await client.list_reports(jobs, limit)
-    return await asyncio.gather(*(_read_log(client, site, report) for site, report in reports))
+async def read_logs(client: JobsClient, jobs: Jobs, limit: int) -> dict[str, Any]:
+    failures, sites = await client.list_reports(jobs, limit)
+    attempts = await asyncio.gather(*(_read_log(client, site, failure) for site, failure in failures))
+    return {"attempts": attempts, "sites_with_dropped_reports": sites}
 
 
 def _summarize_cause(by_site: dict[str, FailureGroup]) -> CauseSummary:
@@ -72,12 +75,11 @@ def _summarize_cause(by_site: dict[str, FailureGroup]) -> CauseSummary:
     )
 
 
-async def _read_log(client: JobsClient, site: str, report: FailureReport) -> AttemptLog:
-    failure = report.failure
+async def _read_log(client: JobsClient, site: str, failure: Failure) -> AttemptLog:
     attempt = AttemptLog(
         jobs=failure.job_labels,
         job_count=len(BitMap.deserialize(failure.jobs)),
-        is_substitute=report.is_substitute,
+        is_substitute=False,
         site=site,
         epoch=failure.epoch,
         attempt=failure.attempt,

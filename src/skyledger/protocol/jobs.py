@@ -52,7 +52,8 @@ class FailureGroup(Message, frozen=True):
 
 class FailureReport(Message, frozen=True):
     failure: Failure
-    is_substitute: bool  # No report of the requested jobs was kept; this one has the same cause.
+    # A requested job's report was not kept, and `failure` has only its cause. Never show the rest.
+    is_substitute: bool
 
 
 class MissingInput(Message, frozen=True):

@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.ledger.exclusion_limits import FAILED_JOBS_REMEDY
+from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.jobs import FailureGroup, FailureReport, encode_job_sets
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.work import Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import MAX_EXAMPLES, OTHER_CAUSES, CauseGroup, ExhaustedState
 from skyledger.specs.policy import POLICY_REASON_PREFIX
@@ -98,14 +100,21 @@ def list_failure_groups(campaign: SiteCampaign, states: ExhaustedJobs) -> list[F
 
 
 def list_failure_reports(campaign: SiteCampaign, jobs: Mapping[int, BitMap]) -> list[FailureReport]:
-    """Return the kept reports of `jobs`, highest attempt first."""
-    reports = []
-    for group in campaign.state.failures.groups.values():
-        if failures := list(group.iterate_reports(jobs)):
-            reports += [FailureReport(failure, is_substitute=False) for failure in failures]
-        elif any(block in group.jobs and group.jobs[block].intersect(jobs[block]) for block in jobs):
-            reports += [FailureReport(failure, is_substitute=True) for failure in group.reports[-1:]]
-    return sorted(reports, key=lambda report: -report.failure.attempt)[:MAX_REPORTS_PER_REPLY]
+    """Return a substitute for each cause with a dropped report of `jobs`, then their highest attempts."""
+    substitutes, failures = [], []
+    for cause, group in campaign.state.failures.groups.items():
+        unreported = _intersect_jobs(group.jobs, jobs)
+        for failure in group.iterate_reports(jobs):
+            failures.append(failure)
+            if failure.block in unreported:
+                unreported[failure.block] -= BitMap.deserialize(failure.jobs)
+        for block in [block for block, selected in unreported.items() if selected][:1]:
+            job_set = serialize_jobs(unreported[block])
+            substitutes.append(Failure(campaign.name, block, 0, job_set, 0, 0.0, cause, []))
+    failures.sort(key=lambda failure: -failure.attempt)
+    return [FailureReport(failure, is_substitute=True) for failure in substitutes] + [
+        FailureReport(failure, is_substitute=False) for failure in failures[:MAX_REPORTS_PER_REPLY]
+    ]
 
 
 def find_failure_message(campaign: SiteCampaign, block: int, job: int) -> str:
