@@ -18,9 +18,6 @@ so a successor would reuse the patch jobs. Earlier builds have that fault. Ignor
 
 - An image module that a library unpickles for the patch function. `files` can list it.
 - A site's script that matches the computed name of a script that Python code or another program generates.
-- A reader of a SQLite database in WAL mode, in a wholly covered directory. It creates and removes two files, and the directory's timestamps
-  cannot distinguish that from a briefly added settings file. Exempting such directories would reopen that wrong result.
-  The message names the database and two remedies. `tests/known_bugs` has the script.
 
 **Tests.** `tests/pipeline/test_stage_coverage.py` and `test_code_references.py`.
 

@@ -225,9 +225,9 @@ def test_reverted_change_of_a_directory_or_link_is_detected(tmp_path, script, is
 
 
 @pytest.mark.parametrize("is_open", [False, True])
-def test_change_by_a_sqlite_reader_names_remedies_that_work(tmp_path, is_open):
+def test_change_by_a_sqlite_reader_under_digest_version_3_names_remedies_that_work(tmp_path, is_open):
     def verify_after_read(files, query=""):
-        code = verify_code(pin_stage(tmp_path, SCRIPT | {"files": files}, ""), tmp_path)
+        code = verify_code(pin_stage(tmp_path, SCRIPT | {"files": files}, "", 3), tmp_path)
         time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
         with contextlib.closing(sqlite3.connect(f"file:{path}{query}", uri=True)) as reader:
             assert reader.execute("select * from gains").fetchall() == [(2,)]
@@ -242,3 +242,29 @@ def test_change_by_a_sqlite_reader_names_remedies_that_work(tmp_path, is_open):
         verify_after_read(("config",))
     verify_after_read(("config",), "?immutable=1")
     verify_after_read(("config/gains.db",))
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+@pytest.mark.parametrize("change", ["", "write", "brief file", "rename"])
+def test_sqlite_reader_is_no_change_and_hides_none(tmp_path, is_open, change):
+    (path := tmp_path / "config/gains.db").parent.mkdir()
+    with contextlib.closing(sqlite3.connect(path)) as writer:
+        writer.executescript("pragma journal_mode=wal; create table gains as select 2 as gain")
+    code = verify_code(spec := pin_stage(tmp_path, SCRIPT | {"files": ("config",)}, ""), tmp_path)
+    time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("select * from gains").fetchall() == [(2,)]
+        code.verify_digest()
+        verify_code(spec, tmp_path)
+        time.sleep(0.02)
+        if change == "write":
+            connection.executescript("update gains set gain = 3")
+        elif change == "brief file":
+            (path.parent / "override.conf").touch()
+            (path.parent / "override.conf").unlink()
+        elif change == "rename":
+            path.rename(path.parent / "old").rename(path)
+        if not is_open:
+            connection.close()
+        with pytest.raises(CodeMismatchError) if change else contextlib.nullcontext():
+            code.verify_digest()

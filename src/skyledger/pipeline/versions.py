@@ -6,7 +6,7 @@ import math
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
-from itertools import chain
+from itertools import chain, filterfalse
 from pathlib import Path
 
 import msgspec
@@ -20,9 +20,10 @@ from skyledger.pipeline.command_files import (
     list_literal_paths,
     names_whole_directory,
 )
-from skyledger.pipeline.directory_changes import DirectorySnapshot, describe_wal_database
+from skyledger.pipeline.directory_changes import DirectorySnapshot
 from skyledger.pipeline.environment.variables import find_variable_names, select_variables
 from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script, is_script
+from skyledger.pipeline.wal_databases import ReaderMonitor, describe_wal_database, is_reader_file
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
@@ -302,6 +303,7 @@ class InstalledCode:
         self._directory = directory
         self.files: dict[str, Path] = {}  # Set by the first successful `verify_digest`.
         self._snapshot, self._directories = FileSnapshot(), DirectorySnapshot()
+        self._readers = ReaderMonitor()
 
     def is_unchanged(self, max_path_count: float = math.inf) -> bool:
         """Return whether at most `max_path_count` calls of `stat` show that nothing has changed."""
@@ -310,6 +312,7 @@ class InstalledCode:
             0 < len(snapshot.versions) <= max_path_count
             and not snapshot.find_changed_path()
             and not self._directories.find_changed_link()
+            and not self._readers.has_logged_write()
         )
 
     def verify_digest(self) -> None:
@@ -324,6 +327,8 @@ class InstalledCode:
         parents = _add_ancestors(
             {path.parent for path in files.values()} | whole_directories, self._directory
         )
+        if not self.files and self._spec.code_digest_version >= 4:  # It must precede the first snapshot.
+            self._readers = ReaderMonitor(set(files.values()), whole_directories)
         scripts = self._list_reachable_scripts()
         snapshot = FileSnapshot(map(str, [*files.values(), *parents, *scripts]))
         self._verify_reachable_scripts()
@@ -344,7 +349,7 @@ class InstalledCode:
             raise FileVersionError(
                 f"the pipeline's file {changed_path} was rewritten, hard-linked or given another mode"
             )
-        if changed_directory := self._directories.find_changed_path():
+        if changed_directory := self._directories.find_changed_path(self._readers):
             raise FileVersionError(
                 f"the pipeline's directory or link {changed_directory} was replaced, or its entries changed"
                 + describe_wal_database(files.values(), whole_directories & {changed_directory})
@@ -424,6 +429,8 @@ def _find_files(
         if directory is None:
             raise InputError(f"the pipeline's file {name!r} requires the worker option --pipeline-path")
         paths = list_files(directory / name, follow_links)
+        if spec.code_digest_version >= 4:
+            paths = filterfalse(is_reader_file, paths)
         files |= {str(path.relative_to(directory)): path for path in paths}
     return files
 
