@@ -8,7 +8,7 @@ from random import Random
 import msgspec
 
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
-from skyledger.net.rpc import Identity
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.node.store import run_store
 from skyledger.protocol.files import FileKind, FileRef, Seal
 from skyledger.protocol.storage import (
@@ -67,12 +67,21 @@ class FakeRegistry:
         self.heartbeats = {}
         self.retentions: list[Retention] = []
         self.log = []
+        self.leader_token = self.initial_sequence = 0
+        self.is_silent = False
         network.register_handler(SEND_HEARTBEAT, self._receive_heartbeat)
         network.register_handler(READ_ROWS, self._read_rows)
 
     async def _receive_heartbeat(self, _caller, heartbeat):
         self.heartbeats[heartbeat.store] = heartbeat
-        return RetentionUpdate(len(self.retentions), self.retentions[heartbeat.ledger_sequence :])
+        if self.is_silent:
+            raise RpcError(ErrorCode.UNAVAILABLE, "no quorum")
+        return RetentionUpdate(
+            len(self.retentions),
+            self.retentions[heartbeat.ledger_sequence :],
+            leader_token=self.leader_token,
+            initial_sequence=self.initial_sequence,
+        )
 
     async def _read_rows(self, _caller, request):
         return RowsReply([self.log[index] for index in request.log_indexes[:2]])

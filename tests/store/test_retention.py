@@ -61,6 +61,44 @@ async def test_sweep_deletes_unnamed_packs_only_after_acceptance():
     assert set(await cluster.ensure_replicas("lyra", unnamed, LOCAL)) == {Availability.UNREACHABLE}
 
 
+@pytest.mark.parametrize(
+    ("initial_sequence", "sequence", "silence_s"),
+    [(0, 0, 0), (0, 3, 0), (3, 3, 70)],
+    ids=["behind the store", "caught up", "later leader"],
+)
+@simulate_test
+async def test_restored_registry_ends_the_facts_of_the_undone_ledger(initial_sequence, sequence, silence_s):
+    cluster = await start_cluster(sites=["lyra"])
+    undone_seal = await cluster.seal_completions([complete_jobs(range(5))], 5)
+    await cluster.apply_retention(
+        "lyra", Retention("dr1", BLOCK, EPOCH, [(undone_seal.manifest, PACK_KINDS)], False)
+    )
+    await cluster.apply_retention("lyra", Retention("dr1", BLOCK + 1, 2, None, False))
+    registry = cluster.registries["lyra"]
+    registry.is_silent = True
+    await asyncio.sleep(silence_s)
+    registry.retentions = [Retention("dr1", BLOCK + 2, 2, None, False)] * sequence
+    registry.leader_token, registry.initial_sequence, registry.is_silent = 1, initial_sequence, False
+    await asyncio.sleep(5)
+
+    seal = await cluster.seal_completions([complete_jobs(range(5), "second attempt")], 5)
+    packs = list_packs(await cluster.connect_client().read_file(seal.manifest))
+    await asyncio.sleep(30)
+    assert all(len(cluster.list_holders(file)) == 2 for file in packs)
+    assert cluster.list_holders((await cluster.put_file(10, block=BLOCK + 1))[0])
+
+
+@simulate_test
+async def test_ordinary_failover_keeps_the_retention_table():
+    cluster = await start_cluster(sites=["lyra"])
+    await cluster.apply_retention("lyra", Retention("dr1", 1, 2, None, False))
+    registry = cluster.registries["lyra"]
+    registry.leader_token = registry.initial_sequence = 1
+    for _ in range(50):
+        await asyncio.sleep(0.1)
+        assert {heartbeat.ledger_sequence for heartbeat in registry.heartbeats.values()} == {1}
+
+
 @simulate_test
 async def test_block_with_a_missing_job_is_not_sealed():
     cluster = await start_cluster(sites=["lyra"])

@@ -41,6 +41,11 @@ class Cleaner:
 
     def apply_update(self, update: RetentionUpdate) -> None:
         """Refuse files at once. Deletion follows in the background, so that it never delays a heartbeat."""
+        if self._inventory.retention.may_have_undone_facts(update):
+            # As after a restart, the next heartbeat requests all facts, and the registry checks the copies.
+            self._inventory.retention.clear()
+            self._inventory.request_repair()
+            return
         if not self._inventory.retention.apply_update(update):
             return
         blocks = [(retention.campaign, retention.block) for retention in update.blocks]
@@ -134,6 +139,9 @@ class Cleaner:
             for manifest, kinds in retained_files:
                 packs = await self._pack_lists.list_packs(manifest, at_any_site=True)
                 named_files.update(pack for pack in packs if pack.kind in kinds)
+            if retention.get_retained_files(block) != retained_files:
+                self._inventory.schedule_sweeps([block])  # The table was cleared or updated meanwhile.
+                return
             retention.refuse_unnamed_packs(file for file in swept_files if file not in named_files)
             await self._inventory.delete_refused(swept_files)
             await asyncio.sleep(SWEEP_PAUSE_S)

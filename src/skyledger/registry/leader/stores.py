@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import itertools
+import secrets
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
@@ -86,6 +87,7 @@ class StoreMonitor:
         # The tokens of replaced machines that were still serving.
         self._predecessor_tokens: dict[str, int] = {}
         self._retention_log = RetentionLog(context.machine.ledger)
+        self._leader_token, self._initial_sequence = secrets.randbits(63), context.machine.ledger.sequence
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
         self.has_colocated_files = False  # Since the auditor last cleared it.
         self._binding = StorageBinding(context)
@@ -134,6 +136,8 @@ class StoreMonitor:
             admission_s=REPLACE_COPIES_AFTER_S,
             storage_generation=self._context.machine.storage_generation,
             generation_change=self._binding.advance_generation(heartbeat),
+            leader_token=self._leader_token,
+            initial_sequence=self._initial_sequence,
         )
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
             return msgspec.structs.replace(update, blocks=update.blocks + requested)

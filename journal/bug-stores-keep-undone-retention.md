@@ -1,0 +1,21 @@
+# Running stores deleted a release that followed a restore
+
+**Found by** an independent tester (a model) of operations, at 9b0c7c3. 8131c54 has it too.
+
+**Symptom.** All registry directories were restored from a backup while the stores kept running. The campaign ran again and was published.
+Within 15 s the stores had deleted its packs, and `status` showed no problem.
+
+**Cause.** A store kept the facts of the undone ledger, and took the restored ledger's lower sequence for a lagging leader. The undone manifests did not name the new packs.
+
+**Fix.** A leader sends a random token, and its ledger's sequence at its election. No earlier leader of the same history can have sent a higher one.
+A store with a higher sequence therefore discards its table and loads it again, as after a restart, and requests a repair.
+So does a store that meets a new leader after 60 s of silence, because a second leader of the restored registry may have passed its sequence.
+
+**Rejected.** Comparing only the current sequences misses a restored ledger that catches up between two heartbeats.
+Loading the table at every failover would send each store every block and repeat every sweep.
+
+**Not covered.** A restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
+
+**Tests.** `test_restored_registry_ends_the_facts_of_the_undone_ledger` and `test_ordinary_failover_keeps_the_retention_table`.
+
+**Cost.** Two fields in each heartbeat's reply. A site that had no leader for 60 s reloads its stores' tables and checks its copies.
