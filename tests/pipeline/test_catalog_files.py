@@ -71,6 +71,7 @@ def test_csv_text_column_with_a_declared_type_is_not_parsed_as_numbers(tmp_path)
         (["007", "12"], ["007", "12"]),
         (["True", "false"], [True, False]),
         (["NA", "b"], ["NA", "b"]),
+        (["Na", "Na"], ["Na", "Na"]),
     ],
 )
 def test_csv_types_keep_every_value(tmp_path, texts, expected):

@@ -1,6 +1,7 @@
 """The environment digest changes with the undeclared files that a stage names (R18.1)."""
 
 import os
+import tempfile
 import threading
 
 import pytest
@@ -175,3 +176,44 @@ def test_hung_mount_in_a_variable_ends_the_search_for_programs(installation, blo
     installation.write_files(build_stage_file("import subprocess; os.environ['FLATS']"))
     block_mount()
     assert installation.measure_stage(FUNCTION, **keys).get_recorded_digest() == ""
+
+
+@pytest.mark.parametrize("template", ["@PATH", "-cPATH", "--flat=PATH", "--flats=1,PATH,2", "file://PATH"])
+def test_digest_covers_a_path_inside_an_argument(installation, template):
+    installation.write_files({(name := "flats/band=g/flat.lis"): "1"})
+    argument = template.replace("PATH", f"{installation.root}/{name}")
+    installation.check_coverage({"command": ["tool", argument]}, name)
+
+
+def test_digest_covers_a_list_file_that_a_script_names(installation):
+    installation.write_files(build_wrapper_file(f"tool @ROOT/{FLAT}"))
+    installation.check_coverage(WRAPPER, FLAT)
+
+
+@pytest.mark.skipif(not os.access("/dev/shm", os.W_OK), reason="needs /dev/shm")
+def test_digest_covers_a_file_in_shared_memory(installation):
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        installation.check_coverage({"command": ["tool", file.name]}, file.name)
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "is_covered"),
+    [
+        ("BAND_PASS", ("narrowband", "wideband"), True),
+        ("FIT_PASS", ("first", "final"), True),
+        ("CLIP_SIG", ("3.0,3.0,2", "5.0,3.0,2"), True),
+        ("LSB_THRESHOLD", ("26.5", "28"), True),
+        ("LSB_JOBID", ("1", "2"), False),
+        ("SMTP_PASS", ("correct-horse", "battery-staple"), False),
+        ("DB_PASS", ("abc", "def"), False),
+    ],
+)
+def test_digest_covers_a_setting_that_resembles_an_omitted_variable(
+    installation, monkeypatch, name, values, is_covered
+):
+    installation.write_files(build_stage_file(f"os.environ['{name}']"))
+    digests = set()
+    for value in values:
+        monkeypatch.setenv(name, value)
+        digests.add(installation.measure_stage(FUNCTION).digest)
+    assert len(digests) == 1 + is_covered

@@ -126,3 +126,8 @@ def test_detectors_written_as_floats_keep_their_numbers(load_table, texts):
 )
 def test_columns_that_state_no_other_frame_are_accepted(load_table, contents):
     assert len(load_table(contents).exposures) == 3
+
+
+def test_sodium_band_is_no_missing_value(load_table):
+    survey = load_table("id,ra,dec,band\n1,10,20,Na\n2,10,20,NA\n3,10,20,g\n")
+    assert survey.exposures.band_names == ("", "Na", "g")

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from skyledger.pipeline.catalog_types import cast_column, check_cast
 from skyledger.tables.arrow import build_arrow_table
-from skyledger.tables.columns import NULL_TEXTS, Column, Request, normalize_name
+from skyledger.tables.columns import NULL_TEXTS, SODIUM_SYMBOL, Column, Request, normalize_name
 from skyledger.tables.frames import check_frame_columns, check_position_name
 from skyledger.tables.reader import read_requested_table
 from skyledger.tables.units import is_unit
@@ -70,6 +70,8 @@ def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: s
         return original
     texts = pc.if_else(pc.is_in(pc.ascii_lower(original), pa.array(NULL_TEXTS)), None, original)
     if texts.null_count == len(texts):
+        if declared_type is None and pc.any(pc.equal(original, SODIUM_SYMBOL)).as_py():
+            return original
         return pa.chunked_array([pa.nulls(len(texts), declared_type)])
     if not pc.all(pc.string_is_ascii(texts)).as_py():
         texts = pc.replace_substring(texts, "\N{MINUS SIGN}", "-")

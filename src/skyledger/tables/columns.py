@@ -24,6 +24,7 @@ _SCAN_ROWS = 1 << 14
 _NON_TEXT_TYPES = {type(None), bool, int, float, datetime}
 _UNIT_SUFFIX = re.compile(r"[(\[]([^()\[\]]*)[)\]]$")
 NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
+SODIUM_SYMBOL = "Na"  # A band or an element, unlike `NA` and `na`.
 # How a Virtual Observatory service marks an incomplete result.
 _INCOMPLETE_STATUS = re.compile(r"QUERY_STATUS\W+(?:value\W+)?(OVERFLOW|ERROR)", re.IGNORECASE)
 _VIZIER_TRUNCATION = re.compile(r"Warning\W+(?:value\W+)?truncated result", re.IGNORECASE)
@@ -202,5 +203,5 @@ def clean_value(value: Any) -> Any:
         value = value.decode(errors="backslashreplace")
     if isinstance(value, str):
         text = value.strip().replace("\N{MINUS SIGN}", "-")
-        return None if text.lower() in NULL_TEXTS else text
+        return None if text.lower() in NULL_TEXTS and text != SODIUM_SYMBOL else text
     return value

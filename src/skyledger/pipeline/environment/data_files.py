@@ -25,12 +25,18 @@ from skyledger.pipeline.versions import describe_site_scripts, find_code_files, 
 from skyledger.specs.pipeline import PipelineSpec
 
 MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
+MAX_PATH_LENGTH = 4096
 MAX_HASHED_BYTES = 1 << 16  # A larger file counts by its size and modification time.
-_SYSTEM_PATH = re.compile(r"/(dev|proc|sys|run|s?bin|lib\w*|usr/(s?bin|lib\w*))(/|$)|/((var/)?tmp|usr|etc)?$")
+_SYSTEM_PATH = re.compile(
+    r"/(?!dev/shm/.|run/media/.)(dev|proc|sys|run|(usr/)?(s?bin|lib(x?32|64|exec)?))(/|$)"
+    r"|/((var/)?tmp|usr|etc)?$"
+)
 # Jobs write these, so they would change the digest in every campaign.
 _OUTPUT_NAME = re.compile(r"(?<![a-z])(log|out|output|tmp|temp)(s|dir|file)?(?![a-z])", re.IGNORECASE)
 # Matches a path, with any expression that it continues, as in f"{root}/data" and root + "/data".
 _PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w./+@~-]*)""")
+# Precedes a path inside a value, as in `@/list`, `-c/file` and `--flats=/a,/b`.
+_PATH_PREFIX = re.compile(r"(?:^-\w|[@=,:]|file://)(?=~?/[^/])")
 _PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
 
@@ -73,6 +79,7 @@ class DataFinder:
             *self._settings,
             *(item for name in values.keys() & self.variable_names for item in values[name]),
         ]
+        settings += [path for setting in settings for path in _iterate_embedded_paths(setting)]
         names = {path: str(path) for path in _resolve_paths([*settings, *self._setting_references.words])}
         names |= self._find_literal_paths()
         required_paths = set(names)
@@ -179,7 +186,8 @@ def _parse_text(text: str, python_path: Path | None = None) -> References:
     )
     text = os.path.expanduser("~").join(re.split(r"\$HOME\b|\$\{HOME\}", text))
     absolute_paths = {path for prefix, path in _PATH.findall(text) if not prefix}
-    found.words = {word if word in absolute_paths else word.lstrip("~/") for word in found.words}
+    words = found.words | {word[1:] for word in found.words if word.startswith("@/")}
+    found.words = {word if word in absolute_paths else word.lstrip("~/") for word in words}
     for node in parse_nodes(python_path.read_bytes()) if python_path else ():
         match node:  # A word ends at a character such as "=", but the path in a string constant does not.
             case ast.Constant(str(value)) if value.startswith(("/", "~/")) and value.isprintable():
@@ -194,6 +202,13 @@ def _iterate_strings(value: object) -> Iterator[str]:
     elif isinstance(value, dict | list | tuple):
         for item in value.values() if isinstance(value, dict) else value:
             yield from _iterate_strings(item)
+
+
+def _iterate_embedded_paths(text: str) -> Iterator[str]:
+    """Yield each path with and without what follows a comma, which may be part of it."""
+    for prefix in _PATH_PREFIX.finditer(text):
+        path = text[prefix.end() : prefix.end() + MAX_PATH_LENGTH]
+        yield from (path, path.partition(",")[0])
 
 
 def _resolve_paths(texts: Iterable[str]) -> Iterator[Path]:

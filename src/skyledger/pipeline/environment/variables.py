@@ -3,18 +3,26 @@
 import re
 from collections.abc import Collection
 
-from skyledger.config.credentials import is_secret_variable
+from skyledger.config.credentials import find_named_credential, is_secret_variable
 from skyledger.pipeline.environment.programs import read_job_variables
 
 _UPPERCASE_NAME = re.compile(r"\b[A-Z][A-Z0-9_]+\b")
 _EXPANDED_NAME = re.compile(r"""(?:\$\{?|(?:environ|environ\.get|getenv)[\[(]\s*["'])(\w+)""")
 # These differ between pilots or logins. For a search path, the digest has the files that it selects.
 _IGNORED_NAME = re.compile(
-    r"_.*|(?:SLURM\w*|SBATCH|SRUN|PBS|LSB|SGE|PMIX?|OMPI|SKYLEDGER|AWS|SSH|XDG|DBUS|SUDO|CONDA|X509|PYTEST)_.*"
+    r"_.*|(?:SLURM\w*|SBATCH|SRUN|PBS|SGE|PMIX?|OMPI|SKYLEDGER|AWS|SSH|XDG|DBUS|SUDO|CONDA|X509|PYTEST)_.*"
+    # LSF's own names, because LSB also means low surface brightness.
+    r"|LSB_(?:D?JOB|HOSTS|MCPU_|QUEUE|SUB|EXEC_|MAX_NUM_|BATCH_|AFFINITY_|BIND_|RANK_|OUTDIR|\w+FILE$).*"
     r"|(?:(?:LOCAL|NODE|JOB)_)?(?:TMP|P?SCRATCH)(?:_DIR)?|(?:NUMBA|CUDA|CUPY|TRITON|PIP|UV)_CACHE_.*"
     r"|(?:.*_)?(?:TMPDIR|THREADS|VISIBLE_DEVICES)(?:_.*)?|(?:HTTPS?|FTP|ALL|NO)_PROXY"
     r"|(?:PYTHON|LD_LIBRARY_|MAN)?PATH|VIRTUAL_ENV|HOME|USER|LOGNAME|HOST(?:NAME)?|(?:OLD)?PWD|TEMP|KRB5CCNAME"
     r"|SHELL|SHLVL|DISPLAY|TERM|TMUX|STY|INVOCATION_ID|JOURNAL_STREAM",
+    re.IGNORECASE,
+)
+# A NAME=value that only resembles a credential: a kind of pass, numbers, or too short for a password.
+_ORDINARY_SETTING = re.compile(
+    r"(?:\w+_)?(?:BAND|FILTER|LOW|HIGH|FIRST|SECOND|SINGLE|MULTI)_PASS=.*"
+    r"|\w+_(?:PASS|SIG|SIGNATURE)=(?:.{0,6}|[-+\d.]*[., ][-+\d., e]*)",
     re.IGNORECASE,
 )
 _SEARCH_PATH_NAMES = ("PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "MANPATH")
@@ -52,5 +60,12 @@ def select_variables(names: Collection[str]) -> dict[str, str]:
     return {
         name: value
         for name, value in read_job_variables().items()
-        if name in names and not (_IGNORED_NAME.fullmatch(name) or is_secret_variable(name, value))
+        if name in names and not (_IGNORED_NAME.fullmatch(name) or _is_credential(name, value))
     }
+
+
+def _is_credential(name: str, value: str) -> bool:
+    """Narrower than `is_secret_variable`, because an omission from the digest allows stale reuse."""
+    if _ORDINARY_SETTING.fullmatch(f"{name}={value}"):
+        return find_named_credential(name, value) is not None
+    return is_secret_variable(name, value)
