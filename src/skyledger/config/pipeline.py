@@ -83,6 +83,7 @@ class StageConfig(Section, frozen=True):
     reuse_environments: tuple[EnvironmentDigest, ...] = ()
     in_worker: bool = False
     unchecked_inputs: Annotated[tuple[str, ...], Meta(max_length=256)] = ()
+    shares_module_state: bool = False
 
     def __post_init__(self) -> None:
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:

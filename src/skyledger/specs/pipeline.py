@@ -78,6 +78,8 @@ class StageSpec(StoredMap, frozen=True):
     # Absolute paths, "row.COLUMN" and "env.NAME" whose changes a successor disregards (R18.1, R18.3),
     # and each "{pipeline}/PATH" that `reachable_scripts` omits.
     unchecked_inputs: Annotated[tuple[str, ...], AddedIn(4)] = ()
+    # Whether later jobs may see what a function's job has changed in the pipeline's modules, such as a cache.
+    shares_module_state: Annotated[bool, AddedIn(4)] = False
     # The SHA-256 of each further script that a name from data may select, by its relative path.
     reachable_scripts: Annotated[dict[str, str], AddedIn(4)] = {}
 

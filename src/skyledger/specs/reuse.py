@@ -22,6 +22,7 @@ _IGNORED_FIELDS = frozenset(
         "unchecked_inputs",
         "reachable_scripts",
         "in_worker",
+        "shares_module_state",
         *STAGE_NAMES,
         *_LIMIT_FIELDS,
         *_DIGEST_FIELDS,
