@@ -274,6 +274,7 @@ def test_wrapped_kill_and_shared_pages_get_more_memory(install_function, body, k
         ("1", True),
         ("random.Random()", False),
         ("numpy.random.default_rng()", False),
+        ("type('Generator', (), {})()", False),
         ("open(__file__)", False),
         ("os.environ.get('TMPDIR')", False),
         ("{'paths': (os.environ['TMPDIR'] + '/work',)}", False),

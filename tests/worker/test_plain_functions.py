@@ -38,7 +38,7 @@ def patch(job): ...
 def install_statement(install_pipeline, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("records").touch()
-    return lambda statement: install_pipeline(SOURCE.format(statement=statement))
+    return lambda statement, **keys: install_pipeline(SOURCE.format(statement=statement), image=keys)
 
 
 def read_records():
@@ -60,7 +60,7 @@ def test_each_slot_reuses_one_process_with_its_own_random_state(install_statemen
     statement = (
         "record(random.random(), np.random.random(), generator.random()); wait_for_records(3); print('done')"
     )
-    run_jobs(install_statement(statement), 100, 3)
+    run_jobs(install_statement(statement, shares_module_state=True), 100, 3)
     pids, *draws = map(set, zip(*read_records(), strict=True))
     assert len(pids) == 3 and str(os.getpid()) not in pids
     assert list(map(len, draws)) == [100] * 3
@@ -72,7 +72,12 @@ def test_each_slot_reuses_one_process_with_its_own_random_state(install_statemen
 def test_process_that_leaks_is_replaced(install_statement, monkeypatch):
     monkeypatch.setattr(functions, "MAX_LEAKED_BYTES", 0)
     run_jobs(
-        install_statement("leaked.append(b'x' * 50_000_000); record(len(leaked)); time.sleep(0.05)"), 8, 1
+        install_statement(
+            "leaked.append(b'x' * 50_000_000); record(len(leaked)); time.sleep(0.05)",
+            shares_module_state=True,
+        ),
+        8,
+        1,
     )
     assert 2 < max(int(leak_count) for _, leak_count in read_records()) < 7
 

@@ -25,6 +25,7 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, Pro
 from skyledger.worker.processes import fork_server, supervisor
 from skyledger.worker.processes.environment import build_job_environment
 from skyledger.worker.processes.logs import LogCapture
+from skyledger.worker.processes.module_state import list_own_packages
 from skyledger.worker.processes.preloading import Preload
 from skyledger.worker.processes.supervisor import Exit, Launch
 
@@ -41,7 +42,7 @@ class FunctionProgram(NamedTuple):
 
     pipeline: Pipeline
     stage_name: str
-    has_siblings: bool  # Whether the stage may have several children at once.
+    has_siblings: bool  # Whether the stage may have several children at once, or a new one for each call.
     channel: socket.socket
 
 
@@ -219,10 +220,8 @@ class _ServerProcess:
         self.pipeline = pipeline
         if (key := (stage_name, has_siblings)) not in self._stage_servers:
             module_name = pipeline.spec.stages[stage_name].module_name
-            packages = {name.partition(".")[0] for name in (module_name, *pipeline.spec.imported_modules)}
-            preload = Preload(
-                module_name, frozenset(packages), tempfile.gettempdir(), IMPORT_TIMEOUT_S, has_siblings
-            )
+            packages = list_own_packages(pipeline.spec, stage_name)
+            preload = Preload(module_name, packages, tempfile.gettempdir(), IMPORT_TIMEOUT_S, has_siblings)
             requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with requests, server_requests:
                 socket.send_fds(self._requests, [pickle.dumps(preload)], [server_requests.fileno()])

@@ -35,6 +35,7 @@ from skyledger.worker.failures import InfrastructureError, ProcessError
 from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.memory import PeakMeter
+from skyledger.worker.processes.module_state import ModuleState, flush_files
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
 from skyledger.worker.processes.workspace import (
     SIGNALLED_FUNCTION_MESSAGE,
@@ -56,6 +57,7 @@ class Setup(NamedTuple):
     uses_debugger: bool = False
     is_inspection: bool = False  # Whether the process only imports the function.
     coverage: StageCoverage | None = None
+    own_packages: frozenset[str] | None = None  # None allows jobs to share the state of these modules.
 
 
 class Request(NamedTuple):
@@ -67,6 +69,7 @@ class ReplyBatch(NamedTuple):
     replies: list[Reply]
     resident_bytes: int  # The process's memory before the call, if it is not shared.
     is_reusable: bool  # Whether the process may get another call.
+    state_change: str  # The cause, if the state of the pipeline's modules prevents that.
 
 
 def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
@@ -82,6 +85,7 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     if setup.stage_name == "patch":
         install_row_digests()
     settings = read_process_settings()
+    module_state = None if setup.own_packages is None else ModuleState(setup.own_packages)
     try:
         stage = load_function(setup.stage_name, setup.config)
     except InputError as error:
@@ -92,7 +96,7 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     has_side_effects = read_process_settings() != settings
     workspace.start_calls()
     has_side_effects |= not workspace.is_reusable
-    server = _Server(channel, stage, workspace, setup)
+    server = _Server(channel, stage, workspace, module_state, setup)
     channel.send_message(replace(stage, function=None, has_import_side_effects=has_side_effects))
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
@@ -127,11 +131,19 @@ class _CallMeter:
 
 class _Server(JobHooks):
     def __init__(
-        self, channel: BlockingChannel, stage: FunctionStage, workspace: Workspace, setup: Setup
+        self,
+        channel: BlockingChannel,
+        stage: FunctionStage,
+        workspace: Workspace,
+        module_state: ModuleState | None,
+        setup: Setup,
     ) -> None:
         self._channel = channel
         self._stage = stage
         self._workspace = workspace
+        self._module_state = module_state
+        self._state_change = module_state.record_baseline() if module_state else ""
+        self._is_state_unchecked = False  # Whether a job has run since the last comparison.
         self._is_shared = setup.is_shared
         self._uses_debugger = setup.uses_debugger
         self._pid = os.getpid()
@@ -202,6 +214,7 @@ class _Server(JobHooks):
 
     def check_outcome(self) -> None:
         self._exit_if_forked()
+        self._is_state_unchecked = True
         self._workspace.check_faults()
 
     def _exit_if_forked(self) -> None:
@@ -214,7 +227,12 @@ class _Server(JobHooks):
             return True
         if self._tasks and len(asyncio.all_tasks()) > len(self._tasks) + 1:  # The job left a task running.
             self._workspace.is_reusable = False
-        return self._workspace.clean_directory()
+        if not self._workspace.clean_directory():
+            return False
+        if self._module_state and self._is_state_unchecked and not self._state_change:
+            self._state_change = self._module_state.find_change()
+        self._is_state_unchecked = False
+        return not self._state_change
 
     async def _watch_workspace(self) -> None:
         while self._is_shared:
@@ -227,7 +245,10 @@ class _Server(JobHooks):
 
     def _send_replies(self, replies: list[Reply], resident_bytes: int = 0) -> None:
         self._check_shared_workspace()
+        is_reusable = self._workspace.is_reusable and not self._state_change
+        if not is_reusable and not self._is_shared:
+            flush_files()
         if self._workspace.is_signal_suspected:
             self._channel.send_message(SignalledFunctionError(SIGNALLED_FUNCTION_MESSAGE))
         else:
-            self._channel.send_message(ReplyBatch(replies, resident_bytes, self._workspace.is_reusable))
+            self._channel.send_message(ReplyBatch(replies, resident_bytes, is_reusable, self._state_change))

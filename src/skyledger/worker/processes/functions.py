@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import socket
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -10,7 +11,7 @@ from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
 from skyledger.pipeline import ImageBatch, PatchBatch
-from skyledger.pipeline.loader import Pipeline
+from skyledger.pipeline.loader import FunctionStage, Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import Resources
 from skyledger.system.errors import find_first_error
@@ -19,10 +20,13 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, Pro
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
+from skyledger.worker.processes.module_state import list_own_packages
 from skyledger.worker.processes.output_memory import check_output_size
 from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.space import SpaceMonitor
 from skyledger.worker.processes.workspace import SharedWorkspaceError
+
+logger = logging.getLogger(__name__)
 
 # A process is replaced once its memory between calls exceeds twice that after its first call, plus this.
 MAX_LEAKED_BYTES = 512 << 20
@@ -42,6 +46,7 @@ class ProcessContext(NamedTuple):
     keeps_logs: bool  # Whether the results of a successful command have its log.
     is_draining: asyncio.Event
     space_monitor: SpaceMonitor
+    stateful_stages: set[tuple[str, str]]  # By pipeline version and stage name. Their jobs change a module.
 
 
 class ProcessKey(NamedTuple):
@@ -75,6 +80,7 @@ class FunctionProcess:
         self.job_count = 0  # The total over the process's calls so far.
         self._context = context
         self._config = key.pipeline.stages[key.stage_name].config
+        self._stage_id = key.pipeline.spec.version, key.stage_name
         self._on_idle = on_idle
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
@@ -123,7 +129,8 @@ class FunctionProcess:
     async def _run_child(self, stack: contextlib.AsyncExitStack) -> None:
         channel, child_channel = map(stack.enter_context, socket.socketpair())
         resources, name = self.key.resources, str(self._config.function or self._config.batch_function)
-        has_siblings = self._context.slot_count > 1 and not self.key.is_shared
+        is_stateful = self._stage_id in self._context.stateful_stages
+        has_siblings = (self._context.slot_count > 1 or is_stateful) and not self.key.is_shared
         program = FunctionProgram(self.key.pipeline, self.key.stage_name, has_siblings, child_channel)
         child = await stack.enter_async_context(
             self._context.fork_server.open_child(name, resources, program)
@@ -142,9 +149,12 @@ class FunctionProcess:
             async with asyncio.timeout(IMPORT_TIMEOUT_S), _block_on_disconnect():
                 pipeline, name, _, is_shared = self.key
                 coverage = pipeline.coverages.get(name)
-                await channel.send_message(
-                    Setup(name, config, is_shared, pipeline.uses_debugger, coverage=coverage)
-                )
+                setup = Setup(name, config, is_shared, pipeline.uses_debugger, coverage=coverage)
+                stage = pipeline.stages[name]
+                assert isinstance(stage, FunctionStage)
+                if not (config.shares_module_state or is_shared or stage.can_run_in_worker):
+                    setup = setup._replace(own_packages=list_own_packages(pipeline.spec, name))
+                await channel.send_message(setup)
                 await channel.wait_for_message()
                 if isinstance(reply := await channel.read_message(), ProcessError):
                     raise reply
@@ -174,6 +184,8 @@ class FunctionProcess:
             if isinstance(batch := await channel.read_message(), SharedWorkspaceError | ProcessError):
                 raise batch
             sys.stderr.write(log := child.log.take_text())
+            if batch.state_change:
+                self._record_state_change(batch.state_change)
             for reply in batch.replies:
                 if call := self._calls.get(reply.call_id):
                     await self._accept_reply(call, reply, batch, log)
@@ -196,6 +208,16 @@ class FunctionProcess:
         if reply.results is not None:
             reply.results.log = log if reply.results.failures else ""
             call.on_results(reply.results)
+
+    def _record_state_change(self, cause: str) -> None:
+        if self._stage_id not in self._context.stateful_stages:
+            self._context.stateful_stages.add(self._stage_id)
+            logger.warning(
+                "the next job gets a new process, because %s; if no job changes the result of a later one, "
+                "pipeline.%s.shares_module_state = true saves that time",
+                cause,
+                self.key.stage_name,
+            )
 
     def _detect_leak(self, call_id: int, resident_bytes: int) -> bool:
         if call_id <= 1:

@@ -13,7 +13,6 @@ import random
 import re
 import signal
 import sys
-import sysconfig
 import tempfile
 from collections.abc import Callable
 from functools import cache, partial
@@ -25,9 +24,11 @@ from typing import Any, NamedTuple
 import numpy.random
 
 from skyledger.worker.processes.function_server import serve_calls
+from skyledger.worker.processes.module_state import LIBRARY_PATH
 from skyledger.worker.processes.supervisor import Program, fork_process, has_children
 
-_LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
+# Compiled random generators, such as PyTorch's and GalSim's, have no common base class.
+_GENERATOR_TYPE_NAME = re.compile(r"^Generator$|Deviate$")
 # Compiled code may keep TMPDIR where `_holds_text` cannot see it. In a child, this names its own directory.
 _IMPORT_TMPDIR = "/proc/thread-self/cwd"
 # Executing these nodes can neither change nor read a library's state. `ImportFrom` is checked separately.
@@ -37,10 +38,10 @@ _INERT_OPERANDS = ast.Constant | ast.Name | ast.Tuple | ast.List | ast.Dict | as
 
 class Preload(NamedTuple):
     module_name: str
-    own_packages: frozenset[str]  # The top-level names of the pipeline's modules, which may be installed too.
+    own_packages: frozenset[str]  # From `list_own_packages`.
     parent_directory: str
     timeout_s: float
-    is_enabled: bool  # A stage with one child at a time would only start later.
+    is_enabled: bool  # A stage with only one child would only start later.
 
     def run_server(self, descriptor: int, serve_requests: Callable[[Program], None]) -> None:
         def serve_with_libraries() -> None:
@@ -74,7 +75,7 @@ class Preload(NamedTuple):
         """
 
         def is_library(name: str, path: object) -> bool:
-            return name.partition(".")[0] not in self.own_packages and bool(_LIBRARY_PATH.search(str(path)))
+            return name.partition(".")[0] not in self.own_packages and bool(LIBRARY_PATH.search(str(path)))
 
         def end_list() -> None:
             sys.settrace(None)
@@ -184,6 +185,7 @@ def _import_libraries(names: list[str], directory_name: str) -> bool:
     return not (
         _list_process_resources() != resources
         or any(issubclass(kind, random.Random | numpy.random.BitGenerator) for kind in new_types)
+        or any(_GENERATOR_TYPE_NAME.search(kind.__name__) for kind in set(map(type, values)))
         or any(map(os.path.exists, new_paths))  # Such as a private directory under $SCRATCH.
         or _holds_text(values, (directory_name, _IMPORT_TMPDIR))
     )

@@ -36,7 +36,14 @@ class AttemptRunner:
         self._hasher = FileHasher()
         fork_server = ForkServer(is_interactive=is_interactive)
         self._context = ProcessContext(
-            fork_server, reserve_capacity, tasks, slot_count, keeps_logs, asyncio.Event(), SpaceMonitor()
+            fork_server,
+            reserve_capacity,
+            tasks,
+            slot_count,
+            keeps_logs,
+            asyncio.Event(),
+            SpaceMonitor(),
+            set(),
         )
         self._pool = FunctionPool(
             self._context,

@@ -1,0 +1,199 @@
+"""R19: no job sees what an earlier job has left in the pipeline's modules."""
+
+import importlib
+import sys
+import textwrap
+
+import numpy as np
+import pytest
+import uvloop
+
+from skyledger.worker.processes import module_state
+from skyledger.worker.processes.module_state import ModuleState
+from tests.worker.site import IMAGE_BLOCK, PIPELINE_MODULE
+from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
+
+IMPORTS = """
+import abc, collections, ctypes, dataclasses, enum, functools, itertools, json, logging, os, pathlib
+import random, re, sys, threading, types, typing, warnings
+import numpy as np
+import pyarrow as pa
+DIRECTORY = pathlib.Path(__file__).parent
+"""
+CACHED_FLAT = "import functools, numpy\n@functools.cache\ndef load_flat(): return numpy.ones(4)"
+SCALE_FLAT = "flat = load_flat(); flat *= 2; assert flat[0] == 2"
+RECORD_PID = "(DIRECTORY / f'{os.getpid()}.pid').touch()"
+
+
+@pytest.fixture
+def compare_state(tmp_path, monkeypatch):
+    """Return a function that imports `header`, runs `statement` as a job, and describes the change."""
+
+    def compare(header, statement):
+        source = f"{IMPORTS}{textwrap.dedent(header)}\ndef run_job():\n    {statement}\n"
+        (tmp_path / "stateful.py").write_text(source)
+        state = ModuleState(frozenset(["stateful"]))
+        module = importlib.import_module("stateful")
+        cause = state.record_baseline()
+        module.run_job()
+        return cause or state.find_change()
+
+    (tmp_path / "stateful_helper.py").write_text("VALUES = []")
+    np.save(tmp_path / "flat.npy", np.ones(4))
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("GAIN", "1")
+    yield compare
+    for name in ("stateful", "stateful_helper"):
+        sys.modules.pop(name, None)
+
+
+@pytest.mark.parametrize(
+    ("header", "statement"),
+    [
+        ("", "global FLAT; FLAT = 1"),
+        ("FLAT = 1", "global FLAT; del FLAT"),
+        ("FLAT = 1", "global FLAT; FLAT = 1.0"),
+        ("FLAT = np.ones((400, 400))[::2].T", "FLAT[7, 7] = 2"),
+        ("FLAT = np.ones((400, 400), order='F')", "FLAT[7, 7] = 2"),
+        ("FLAT = np.ma.ones(4)", "FLAT[0] = np.ma.masked"),
+        ("FLAT = np.array([[], None], object)", "FLAT[0].append(1)"),
+        ("FLAT = np.load(DIRECTORY / 'flat.npy', mmap_mode='c')", "FLAT[0] = 2"),
+        ("FLAT = {'bands': [collections.deque()]}", "FLAT['bands'][0].append(1)"),
+        ("@functools.cache\ndef load(): return 1", "load()"),
+        ("@functools.lru_cache(4)\ndef load(): return [1]\nload()", "load().append(2)"),
+        ("load = functools.cache(np.ones)", "load(4)"),
+        ("def load(cache=[]): cache.append(1)", "load()"),
+        ("def load(*, cache=[]): cache.append(1)", "load()"),
+        ("append = (lambda cache: lambda: cache.append(1))([])", "append()"),
+        ("append = functools.partial([].append, 1)", "append()"),
+        ("", "run_job.flat = 1"),
+        ("class Camera: flats = []", "Camera.flats.append(1)"),
+        ("class Camera:\n @staticmethod\n @functools.cache\n def load(): return 1", "Camera.load()"),
+        ("class Camera: __slots__ = ['gain']\nCAMERA = Camera()", "CAMERA.gain = 2"),
+        ("class Camera:\n def __getstate__(self): return 1\nCAMERA = Camera()", "CAMERA.gain = 2"),
+        ("class Flats(list): pass\nFLATS = Flats()", "FLATS.append(1)"),
+        ("FLATS = types.ModuleType('flats')", "FLATS.gain = 2"),
+        ("NUMBERS = itertools.count()", "next(NUMBERS)"),
+        ("NUMBERS = (number for number in range(9))", "next(NUMBERS)"),
+        ("GENERATOR = np.random.default_rng()", "GENERATOR.random()"),
+        ("GENERATOR = random.Random()", "GENERATOR.random()"),
+        ("LOCAL = threading.local()", "LOCAL.gain = 2"),
+        ("LOCK = threading.Lock()", "LOCK.acquire()"),
+        ("LIBRARY = ctypes.CDLL(None); LIBRARY.rand", "LIBRARY.rand()"),
+        ("import stateful_helper", "stateful_helper.VALUES.append(1)"),
+        ("", "import stateful_helper; stateful_helper.VALUES.append(1)"),
+        ("", "os.environ['GAIN'] = '2'"),
+    ],
+)
+def test_change_is_detected(compare_state, header, statement):
+    assert compare_state(header, statement)
+
+
+@pytest.mark.parametrize(
+    ("header", "statement"),
+    [
+        ("FLAT = np.ones((400, 400))", "FLAT * 2; str(DIRECTORY / 'flat.npy')"),
+        ("TABLE = pa.table({'ra': [1.0]})", "TABLE['ra'].to_numpy(), TABLE.schema"),
+        ("LOGGER = logging.getLogger(__name__)", "LOGGER.debug('job'); warnings.warn('job', ImportWarning)"),
+        ("PATTERN = re.compile('a'); LOCK = threading.Lock()", "with LOCK: PATTERN.match('a')"),
+        ("with open(__file__) as file: TEXT = file.read()", "TEXT.split()"),
+        ("from numpy.random import normal\nfrom random import uniform", "normal(), uniform(0, 1)"),
+        ("from sys import __stderr__ as stderr", "print('job', file=stderr)"),
+        ("@dataclasses.dataclass\nclass Star:\n flux: float | None = 0", "dataclasses.asdict(Star())"),
+        ("class Band(enum.Enum): G = 1", "Band(1).name"),
+        ("class Star(typing.NamedTuple): flux: list[float]", "Star([])._asdict()"),
+        ("class Step(abc.ABC):\n @property\n def name(self): return super()", "isinstance(1, Step)"),
+        ("@functools.cache\ndef load(): return 1\nload()", "load()"),
+    ],
+)
+@pytest.mark.filterwarnings("ignore::ImportWarning")
+def test_reading_is_no_change(compare_state, header, statement):
+    assert compare_state(header, statement) == ""
+
+
+def test_change_names_its_global(compare_state):
+    assert compare_state("BIAS, FLAT, MASK = [], [], []", "FLAT.append(1)") == "a job changed stateful.FLAT"
+
+
+@pytest.mark.parametrize(("mode", "is_compared"), [("r", True), ("c", False)])
+def test_size_limit_exempts_a_read_only_mapping(compare_state, monkeypatch, tmp_path, mode, is_compared):
+    monkeypatch.setattr(module_state, "MAX_STATE_BYTES", 1 << 20)
+    np.save(tmp_path / "flat.npy", np.ones(1 << 18))
+    cause = compare_state(f"FLAT = np.load(DIRECTORY / 'flat.npy', mmap_mode={mode!r})", "FLAT.sum()")
+    assert cause == (
+        "" if is_compared else "stateful.FLAT cannot be compared (the modules hold too much data)"
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("definition", "slot_count"), [("def", 1), ("def", 2), ("async def", 1)])
+def test_job_does_not_see_the_cache_of_an_earlier_job(install_function, caplog, definition, slot_count):
+    run_jobs(site := install_function(SCALE_FLAT, definition, CACHED_FLAT), 6, slot_count=slot_count)
+    assert site.list_done_jobs() == list(range(6)) and not site.failures
+    assert caplog.text.count(f"a job changed {PIPELINE_MODULE}.load_flat") == 1
+
+
+@pytest.mark.slow
+def test_job_does_not_see_the_state_of_a_failed_job(install_function):
+    body = f"{SCALE_FLAT}; raise ValueError('bad bias')"
+    run_jobs(site := install_function(body, header=CACHED_FLAT), 3, slot_count=1)
+    assert [text.splitlines()[0] for text in site.get_failure_messages().values()] == [
+        "ValueError: bad bias"
+    ] * 3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "function",
+    [
+        f"def image(batch): {SCALE_FLAT}; return build_result(batch)",
+        f"async def image(batch): {SCALE_FLAT}; yield build_result(batch)",
+    ],
+)
+def test_call_of_a_batch_function_does_not_see_the_state_of_an_earlier_call(install_pipeline, function):
+    async def run_leases(site):
+        async with site.start_worker(1):
+            for job in range(3):
+                site.grant_lease(IMAGE_BLOCK, [job])
+            await site.wait_until_idle()
+
+    source = f"""{CACHED_FLAT}
+import skyledger
+def build_result(batch):
+    outputs = dict.fromkeys(["image", "mask"], [b""] * len(batch))
+    return skyledger.BatchResult(outputs, indexes=numpy.arange(len(batch)))
+{function}
+def patch(job): ..."""
+    site = install_pipeline(source, image={"function": None, "batch_function": f"{PIPELINE_MODULE}:image"})
+    uvloop.run(run_leases(site))
+    assert site.list_done_jobs() == [0, 1, 2] and not site.failures
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("definition", ["def", "async def"])
+def test_shares_module_state_keeps_the_process(install_function, tmp_path, definition):
+    site = install_function(f"load_flat(); {RECORD_PID}", definition, CACHED_FLAT, shares_module_state=True)
+    run_jobs(site, 4, slot_count=1)
+    assert len(site.list_done_jobs()) == 4 and len(list(tmp_path.glob("*.pid"))) == 1
+
+
+@pytest.mark.slow
+def test_thread_of_the_import_keeps_no_state_for_the_next_job(install_function):
+    header = """
+import threading
+REQUESTS, REPLIES = os.pipe(), os.pipe()
+def count_requests():
+    for count in range(100):
+        os.read(REQUESTS[0], 1)
+        os.write(REPLIES[1], bytes([count]))
+threading.Thread(target=count_requests, daemon=True).start()"""
+    body = "os.write(REQUESTS[1], b'x'); assert os.read(REPLIES[0], 1) == bytes(1)"
+    assert_jobs_succeed(install_function(body, header=header), 5)
+
+
+@pytest.mark.slow
+def test_jobs_in_new_processes_get_distinct_numbers_and_lose_no_buffered_line(install_function, tmp_path):
+    header = "import numpy\nGENERATOR, FILE = numpy.random.default_rng(), open(DIRECTORY / 'draws', 'a')"
+    body = "print(GENERATOR.random(), numpy.random.random(), file=FILE)"
+    assert_jobs_succeed(install_function(body, header=header), 6)
+    assert len(set((tmp_path / "draws").read_text().split())) == 12
