@@ -4,17 +4,32 @@
 
 **How it showed.** A function scaled a cached flat field in place, and a verified release had fluxes from 2 to 160.
 
-**Cause.** A function's child runs one job after another, as the manual says.
+**Cause.** A function's child ran one job after another.
 
-**Attempt.** Replacing the child after every job gave flux 2 everywhere. On one slot of a loaded machine, 40 empty jobs then took 8.0 s instead of 3.2 s,
-and 40 jobs that import `astropy.wcs` on first use took 83 s instead of 6.4 s (one run each). That is over 100 ms for a job whose overhead
-has a target of 50 µs, and every calibration file that a pipeline caches would be read again for each job. Batches and concurrent calls would still share state.
+**Fix.** After each job the child hashes everything that the globals of the pipeline's modules refer to, and is replaced if that differs from the state after the import or cannot be compared.
+One job can both fill and damage a cache, so every change counts, and `shares_module_state` lets the user keep a harmless one.
+Each child imports the pipeline itself, so its generators, threads and connections are its own. Files are flushed before it is killed.
 
-**Other options**, not built:
+**Tests.** `tests/worker/test_module_state.py`.
 
-- Forking each job from the imported module gives every job the same module-level random generator, which is another wrong result, and loses the import's threads.
-- Comparing the module's state after each job cannot tell a filled cache from a damaged one, since one job can do both.
+**Cost.** A new stored field, and this time for each job, from one run on one slot of a heavily loaded machine:
 
-**Open.** A function must not change what it caches. A command shares no state.
+| Job | Added time |
+| --- | --- |
+| Changes nothing, in a module with 30 globals | 0.26 ms of CPU time; 0.05 ms with three globals. The target of 50 µs for a job's overhead is now missed |
+| Changes nothing, and imports `astropy.wcs` in its body | Too little to measure |
+| Changes nothing, beside a module-level array of 64 MB | 47 ms |
+| Fills a cache | 90 ms, or 125 ms if the module imports `astropy.wcs` |
+| Fills a cache, and imports `astropy.wcs` in its body | 1.5 s |
 
-**Test.** `tests/known_bugs/known/w9_module_state_changes_next_job.py`.
+A batch pays once for each call, and a shared child or `in_worker` nothing. Some objects of astropy, such as a `FITS_rec` or a composite unit, fill a cache when they are read, which counts too.
+
+**Rejected.**
+
+- A new child for every job: 40 empty jobs took 8.0 s instead of 3.2 s, and 83 s instead of 6.4 s with a lazy import of `astropy.wcs`.
+- A fork for each job after the import (not built). It loses the import's threads, and gives all jobs the same numbers from a compiled generator, which cannot be found and reseeded in general.
+  Every job would repeat the libraries' lazy imports and first-use work, and importing those in advance is wrong if the job configures them first.
+- Importing the modules again in the same process (not built). It repeats their effects on libraries, and `set_start_method` or a registration then raises.
+- Comparing in a shared child too, and ending the sharing after a change. That worked, but an async function with a module-level client or semaphore would need a process for each of thousands of concurrent jobs.
+
+**Open** (`tests/known_bugs/test_module_state.py`). Concurrent async calls share their modules. A library's state is not compared, because most libraries fill caches in every first job.
