@@ -17,11 +17,10 @@ SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
 LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 REFERENCE_COLUMN = "catalog_row"  # In one of `tables`, the index of a row of the same job's catalog.
 CONTAINER_DIGEST = re.compile(r"(.*@)?sha\d+:[0-9a-f]+")
-DIGEST_PREFIX_LENGTH = 12  # The first digits of an environment digest, which a "changed" row keeps.
 UNRECORDED_ENVIRONMENT = "unrecorded"  # Stands for the null `environment_digest` of rows before version 3.
 # From code digest version 4, this many final digits of an environment digest depend only on its software.
 SOFTWARE_DIGEST_LENGTH = 16
-CHANGED_ENVIRONMENT = "changed"  # Recorded if a covered file changed around a job's attempt.
+CHANGED_ENVIRONMENT = "changed"  # Recorded if a library's data file changed around a job's attempt.
 UNCOVERED_CODE_MESSAGE = "which code_digest does not cover"  # In a failure that is not the fault of one job.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
 _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
