@@ -12,15 +12,18 @@ Inputs continue while a write is in progress, and whatever they append forms the
 from random import Random
 
 from skyledger.raft.election import Election
+from skyledger.raft.errors import InvariantError
 from skyledger.raft.follower import Follower
 from skyledger.raft.leader import Leader
 from skyledger.raft.log import Payload, Snapshot, StoredPayloads
 from skyledger.raft.messages import (
     CandidacyNotice,
+    DivergenceRejection,
     FollowerReply,
     IncarnationRejection,
     LeaderRequest,
     Message,
+    Nonces,
     TermRejection,
     VoteReply,
     VoteRequest,
@@ -42,6 +45,7 @@ class RaftCore:
         self.may_promote = True  # False while the application restores its data outside the log.
         self._election = Election(state, random)
         self._last_contacts: dict[str, tuple[float, Status]] = {}
+        self._diverged_nonces: Nonces = {}  # A peer that is emptied or restored draws another.
         self._write_start_s = 0.0
         self._is_writing = False
         self._earliest_candidacy_s = 0.0
@@ -84,6 +88,10 @@ class RaftCore:
             rejection = IncarnationRejection(state.get_known_incarnation(message.sender))
             state.send_reply(message.sender, message.nonce, rejection)
             return
+        if self._has_sender_diverged(message):
+            self._reject_diverged_sender(message)
+            return
+        self._diverged_nonces.pop(message.sender, None)
         if message.term > state.term:
             self._enter_term(message.term)
         self._record_sender(message)
@@ -183,6 +191,23 @@ class RaftCore:
         """R12.6: two machines with one name could complete two disjoint quorums."""
         known_nonce = self.state.known_nonces.get(message.sender, 0)
         return message.nonce != known_nonce and get_incarnation(message.nonce) < get_incarnation(known_nonce)
+
+    def _has_sender_diverged(self, message: Message) -> bool:
+        """R12.9: terms order only the logs of one history, so such a sender could win with a foreign log."""
+        return (
+            isinstance(message.body, DivergenceRejection)
+            or self._diverged_nonces.get(message.sender) == message.nonce
+            or self.state.contradicts_fingerprint(message.fingerprint)
+        )
+
+    def _reject_diverged_sender(self, message: Message) -> None:
+        state = self.state
+        self._diverged_nonces[message.sender] = message.nonce
+        if state.membership.has_quorum(dict.fromkeys(self._diverged_nonces, Status.VOTER)):
+            peers = ", ".join(sorted(self._diverged_nonces))
+            raise InvariantError(state.node, f"{peers} have committed other entries")
+        if not isinstance(message.body, DivergenceRejection):
+            state.send_reply(message.sender, message.nonce, DivergenceRejection())
 
     def _can_promote(self) -> bool:
         is_eligible = self.may_promote and self.state.status is not Status.VOTER

@@ -1,6 +1,6 @@
 """Failures that end `RaftGroup.run`."""
 
-from skyledger.system.errors import SkyledgerError
+from skyledger.system.errors import NodeRefusedError, SkyledgerError
 
 
 class CorruptionError(SkyledgerError):
@@ -15,5 +15,13 @@ class SyncFailedError(SkyledgerError):
     """An fsync failed. The kernel may have dropped the dirty pages, so a retry would prove nothing."""
 
 
-class InvariantError(SkyledgerError):
-    """A leader contradicts a committed entry: more disks lost data than the fault budget allows."""
+class InvariantError(NodeRefusedError):
+    """Peers contradict a committed entry: a disk is foreign, or more lost data than the budget allows."""
+
+    def __init__(self, node: str, conflict: str) -> None:
+        super().__init__(
+            f"the log of {node} has diverged: {conflict}. Either its data directory is from a copy of the "
+            "cluster that ran separately, such as a rehearsal, or its peers were restored from a backup. Do "
+            "not delete the directory, which may hold the only copy of its data. If the peers have the "
+            "correct directories, move it away, and restore their backup or start with an empty one"
+        )

@@ -51,7 +51,9 @@ class Follower:
             return
         for (term, nonces), data in zip(request.entries, payloads, strict=True):
             index += 1
-            if not log.has_entry(index, term):
+            if not log.has_entry(index, term) or (
+                index > log.snapshot.index and log.get_entry(index).nonces != nonces  # R12.9
+            ):
                 if nonces is not None:
                     self._state.record_replacements(nonces)
                 if index <= log.last_index:
@@ -95,8 +97,8 @@ class Follower:
     def _check_uncommitted(self, index: int) -> None:
         if index <= self._state.commit_index:
             raise InvariantError(
-                f"leader {self.leader} of term {self._state.term} conflicts with "
-                f"committed index {index} on {self._state.node}"
+                self._state.node,
+                f"leader {self.leader} of term {self._state.term} conflicts with committed index {index}",
             )
 
     def _send_reply(self, reply: FollowerReply) -> None:

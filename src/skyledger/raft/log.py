@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from skyledger.raft.messages import Nonces
+from skyledger.raft.messages import Fingerprint, Nonces
 
 ENTRY_OVERHEAD_BYTES = 64  # Makes byte limits bound the number of tiny entries too.
 
@@ -59,6 +59,7 @@ class Log:
         self._entries: list[Entry] = []
         self._cumulative_bytes = [0]  # One item for the snapshot's index, then one per entry.
         self._nonces_by_index: dict[int, Nonces] = {}
+        self._nonce_digests: dict[int, int] = {}  # By the ascending indexes of the entries with nonces.
         for entry in entries:
             self.append_entry(entry)
         self.durable_index = self._submitted_index = self.last_index
@@ -113,11 +114,18 @@ class Log:
                 nonces |= entry_nonces
         return nonces
 
+    def compute_fingerprint(self, index: int) -> Fingerprint:
+        """`index` must not precede the snapshot."""
+        digests = (digest for start, digest in reversed(self._nonce_digests.items()) if start <= index)
+        return Fingerprint(index, self.get_term(index), next(digests, _digest_nonces(self.snapshot.nonces)))
+
     def append_entry(self, entry: Entry) -> int:
         self._entries.append(entry)
         self._cumulative_bytes.append(self._cumulative_bytes[-1] + entry.payload.size + ENTRY_OVERHEAD_BYTES)
         if entry.nonces is not None:
             self._nonces_by_index[self.last_index] = entry.nonces
+        if entry.nonces:
+            self._nonce_digests[self.last_index] = _digest_nonces(self.collect_nonces(self.last_index))
         return self.last_index
 
     def truncate_after(self, index: int) -> None:
@@ -158,3 +166,10 @@ class Log:
             for index, nonces in self._nonces_by_index.items()
             if self.snapshot.index < index <= self.last_index
         }
+        self._nonce_digests = {
+            index: digest for index, digest in self._nonce_digests.items() if index in self._nonces_by_index
+        }
+
+
+def _digest_nonces(nonces: Nonces) -> int:
+    return sum(nonces.values()) % (1 << 64)

@@ -9,6 +9,24 @@ WIRE_VERSION = 1
 Nonces = dict[str, int]  # By node name.
 
 
+class LogSummary(msgspec.Struct, frozen=True):
+    """What a directory shows of its log's history."""
+
+    nonces: frozenset[int] = frozenset()  # Of all entries and snapshots.
+    own_nonces: frozenset[int] = frozenset()  # Under which the node wrote its frames.
+    snapshot_index: int = 0
+    commit_index: int = 0
+    committed_nonces: Nonces = {}  # The latest ones at `commit_index`.
+
+
+class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Identifies a log up to `index`. Logs that ran separately can have equal terms, but not equal nonces."""
+
+    index: int = 0
+    term: int = 0
+    nonce_digest: int = 0
+
+
 class _Body(msgspec.Struct, frozen=True, array_like=True, tag=True):
     pass
 
@@ -82,9 +100,13 @@ class IncarnationRejection(_Body, frozen=True):
     incarnation: int
 
 
+class DivergenceRejection(_Body, frozen=True):
+    """The sender's and the target's committed entries differ (R12.9)."""
+
+
 LeaderRequest = Heartbeat | Append | SnapshotChunk
 FollowerReply = Ack | AppendRejection | ChunkReply
-Rejection = TermRejection | IncarnationRejection
+Rejection = TermRejection | IncarnationRejection | DivergenceRejection
 Body = VoteRequest | VoteReply | CandidacyNotice | LeaderRequest | FollowerReply | Rejection
 
 
@@ -97,3 +119,4 @@ class Message(msgspec.Struct, array_like=True):
     echo: int | None  # In a reply, the requester's nonce (R12.1).
     body: Body
     payloads: list[bytes] = []
+    fingerprint: Fingerprint = Fingerprint()  # At the sender's commit index.

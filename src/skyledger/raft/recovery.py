@@ -15,7 +15,8 @@ from skyledger.raft.directory import (
 )
 from skyledger.raft.errors import CorruptionError
 from skyledger.raft.frames import Frame, is_final_frame, open_required_file, read_frame
-from skyledger.raft.log import Entry, Payload, Snapshot
+from skyledger.raft.log import Entry, Log, Payload, Snapshot
+from skyledger.raft.messages import LogSummary
 from skyledger.system.disk import File
 
 logger = logging.getLogger(__name__)
@@ -53,20 +54,32 @@ def recover_log(directory: GroupDirectory) -> RecoveredLog:
     return log
 
 
-def read_logged_nonces(directory: GroupDirectory) -> frozenset[int]:
-    """Return the nonces in the intact entries and snapshots, without changing the directory."""
+def summarize_log(directory: GroupDirectory) -> LogSummary:
+    """Read the intact frames and snapshots, without changing the directory."""
     if directory.name not in directory.disk.list_directory(""):
-        return frozenset()
-    nonces: set[int] = set()
+        return LogSummary()
+    frames: list[Frame[LogRecord]] = []
     for number in directory.list_numbers(SEGMENT):
         with closing(directory.disk.open_file(path := directory.get_path(SEGMENT, number))) as file:
-            for frame in _read_valid_frames(file, path)[0]:
-                nonces.update(*(each.values() for _, each in frame.record.entries if each))
+            frames += _read_valid_frames(file, path)[0]
+    nonces = {
+        nonce for frame in frames for _, each in frame.record.entries if each for nonce in each.values()
+    }
     for number in directory.list_numbers(SNAPSHOT):
-        path = directory.get_path(SNAPSHOT, number)
-        with closing(directory.disk.open_file(path)) as file, suppress(CorruptionError):
-            nonces.update(read_frame(file, path, 0, SnapshotRecord).record.nonces.values())
-    return frozenset(nonces)
+        with suppress(CorruptionError):
+            nonces.update(_load_snapshot(directory, number).nonces.values())
+    summary = LogSummary(frozenset(nonces), frozenset(frame.record.nonce for frame in frames))
+    if not frames:
+        return summary
+    try:
+        snapshot = _load_snapshot(directory, frames[-1].record.snapshot_index)
+        log = Log(snapshot, _replay_frames(snapshot, frames), cache_bytes=0)
+    except CorruptionError:
+        return summary
+    commit_index = max(frames[-1].record.commit_index, snapshot.index)
+    return LogSummary(
+        summary.nonces, summary.own_nonces, snapshot.index, commit_index, log.collect_nonces(commit_index)
+    )
 
 
 def _scan_segments(directory: GroupDirectory) -> dict[int, list[Frame[LogRecord]]]:

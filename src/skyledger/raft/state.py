@@ -3,7 +3,7 @@
 import msgspec
 
 from skyledger.raft.log import Entry, Log, LogUpdate, Snapshot
-from skyledger.raft.messages import Body, Message, Nonces
+from skyledger.raft.messages import Body, Fingerprint, Message, Nonces
 from skyledger.raft.nonces import get_incarnation
 from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.settings import Limits, Timing
@@ -74,8 +74,16 @@ class NodeState:
                     raise NodeReplacedError(node, incarnation)
                 self.known_nonces[node] = nonce
 
+    def contradicts_fingerprint(self, fingerprint: Fingerprint) -> bool:
+        """R12.9: of two nodes, the one with the higher commit index can compare their committed entries."""
+        if fingerprint.index < self.log.snapshot.index:
+            return fingerprint.term > self.log.snapshot.term
+        is_committed = fingerprint.index <= self.commit_index
+        return is_committed and fingerprint != self.log.compute_fingerprint(fingerprint.index)
+
     def build_message(self, target: str, body: Body, echo: int | None = None) -> Message:
-        return Message(self.node, target, self.term, self.nonce, self.status, echo, body)
+        fingerprint = self.log.compute_fingerprint(self.commit_index)
+        return Message(self.node, target, self.term, self.nonce, self.status, echo, body, [], fingerprint)
 
     def broadcast_request(self, body: Body) -> None:
         for peer in self.peers:

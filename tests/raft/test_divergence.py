@@ -1,0 +1,79 @@
+"""R12.9: nodes whose committed entries differ neither elect nor follow each other."""
+
+import pytest
+
+from skyledger.raft.errors import InvariantError
+from tests.raft.cluster import SafetyChecker, ScriptedCluster
+
+
+class UncheckedCluster(ScriptedCluster):
+    """Has two histories, which `SafetyChecker` would reject. Records the nodes that exit."""
+
+    def __init__(self, topology):
+        self.refusals = {}
+        super().__init__(topology)
+        self.checker = SafetyChecker()
+        self.checker.check_node = lambda _node: None
+
+    def deliver_message(self, message):
+        node = self.nodes[int(message.target)]
+        if node.is_running:
+            try:
+                node.core.handle_message(message)
+            except InvariantError as error:
+                node.is_running, self.refusals[node.number] = False, error
+            else:
+                self.process_output(node)
+
+    def run_ticks(self, tick_count):
+        for _ in range(tick_count):
+            for node in self.nodes:
+                if node.is_running:
+                    node.core.handle_tick()
+            self.exchange_messages(self.numbers)
+
+    def read_committed_entries(self, number):
+        node = self.nodes[number]
+        entries = map(node.state.log.get_entry, range(1, node.state.commit_index + 1))
+        return [(entry.term, entry.nonces, node.load_payload(entry.payload)) for entry in entries]
+
+
+@pytest.mark.parametrize("restored_term_count", [1, 2, 5])
+@pytest.mark.parametrize("newer_term_count", [1, 2, 5])
+def test_site_that_was_not_restored_exits_and_changes_no_committed_entry(
+    newer_term_count, restored_term_count
+):
+    cluster, restored, newer = UncheckedCluster("3x3"), range(6), range(6, 9)
+    for _ in range(newer_term_count):
+        cluster.run_term(6, cluster.numbers)
+    for number in restored:
+        cluster.roll_back_node(number)
+    for _ in range(restored_term_count):
+        cluster.run_term(0, restored)
+    expected = list(map(cluster.read_committed_entries, cluster.numbers))
+    cluster.run_ticks(100)
+    assert sorted(cluster.refusals) == list(newer)
+    assert all(error.exit_code == 4 and "has diverged" in str(error) for error in cluster.refusals.values())
+    for number, entries in enumerate(expected):
+        assert cluster.read_committed_entries(number)[: len(entries)] == entries
+    assert any(cluster.nodes[number].core.leader for number in restored)
+
+
+def test_directory_of_a_copy_cannot_win_an_election_and_rejoins_once_it_is_emptied():
+    cluster, rehearsal = UncheckedCluster("3"), UncheckedCluster("3")
+    cluster.run_replication(0, cluster.numbers)
+    for number in rehearsal.numbers:
+        rehearsal.reboot_node(number)
+    for _ in range(5):
+        rehearsal.run_term(2, rehearsal.numbers)
+    cluster.nodes[2].disk = rehearsal.nodes[2].disk
+    cluster.reboot_node(2)
+    cluster.nodes[0].core.step_down()
+    expected = cluster.read_committed_entries(0)
+    cluster.run_election(2, cluster.numbers)
+    cluster.run_ticks(100)
+    assert list(cluster.refusals) == [2]
+    cluster.wipe_node(2)
+    cluster.run_ticks(100)
+    assert all(node.is_voter for node in cluster.nodes)
+    assert cluster.read_committed_entries(2)[: len(expected)] == expected
