@@ -1,6 +1,7 @@
 """R13: a directory that `cluster upgrade` stamped joins only the cluster that wrote its ledger."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -198,13 +199,76 @@ def test_foreign_directories_never_start(foreign_names):
     run_simulation(run())
 
 
-def test_confirmation_is_durable_and_one_confirmed_peer_suffices():
+def test_confirmation_is_durable_and_a_confirmed_majority_of_one_site_suffices():
     async def run():
         machines = create_upgraded_machines()
         await machines.start_nodes(NAMES[:6])
         machines.cut_power(NAMES)
         await machines.start_nodes([NAMES[0], NAMES[8]])
-        assert machines.list_started_nodes() == [NAMES[0], NAMES[8]]
+        assert machines.list_started_nodes() == [NAMES[0]]
+        await machines.start_nodes([NAMES[1]])
+        assert machines.list_started_nodes() == [NAMES[0], NAMES[1], NAMES[8]]
+
+    run_simulation(run())
+
+
+@pytest.mark.parametrize("foreign_names", [NAMES[8:], NAMES[::3]])
+def test_tokens_of_a_rehearsal_on_copied_data_are_not_adopted(foreign_names):
+    async def run():
+        rehearsal, machines = create_upgraded_machines(), create_upgraded_machines()
+        await rehearsal.start_nodes(NAMES)
+        rehearsal.cut_power(NAMES)
+        machines.disks.update({name: rehearsal.disks[name] for name in foreign_names})
+        own_names = [name for name in NAMES if name not in foreign_names]
+        for name in [*foreign_names, *own_names]:
+            await machines.start_nodes([name], duration_s=2)
+        assert set(own_names) <= set(machines.list_started_nodes())
+        for name, foreign_name in itertools.product(own_names, foreign_names):
+            assert find_mismatch(machines.disks[name], name, machines.disks[foreign_name], foreign_name)
+
+    run_simulation(run())
+
+
+def write_ledger(machines, name, *start_numbers):
+    """Give `name` a log with one committed entry for each of these cold starts of the whole cluster."""
+    entries = [
+        (term, {node: 100 * number + index for index, node in enumerate(NAMES)})
+        for term, number in enumerate(start_numbers, 1)
+    ]
+    record = LogRecord(0, entries[-1][1][name], HardState(len(entries)), len(entries), 0, 0, 0, entries)
+    machines.disks[name].remove_directory("ledger")
+    initialize_group(machines.disks[name], "ledger", record)
+
+
+@pytest.mark.parametrize("own_starts", [(1,), (1, 2)])
+@pytest.mark.parametrize("foreign_names", [NAMES[8:], NAMES[:3], NAMES[::3]])
+def test_ledger_that_a_rehearsal_on_copied_data_extended_never_starts(foreign_names, own_starts):
+    async def run():
+        machines, own_names = create_upgraded_machines(), sorted({*NAMES} - {*foreign_names})
+        for name in NAMES:
+            write_ledger(machines, name, *((1, 3) if name in foreign_names else own_starts))
+        for name in [*foreign_names, *own_names]:
+            await machines.start_nodes([name], duration_s=2)
+            assert set(machines.list_started_nodes()).isdisjoint(foreign_names)
+        assert machines.list_started_nodes() == own_names
+        assert sorted(machines.refusals) == foreign_names
+
+    run_simulation(run())
+
+
+@pytest.mark.parametrize("old_names", [NAMES[::3], NAMES[:3]])
+def test_old_disks_of_the_cluster_are_confirmed(old_names):
+    async def run():
+        machines = create_upgraded_machines()
+        for name in NAMES:
+            write_ledger(machines, name, *((1,) if name in old_names else (1, 2)))
+        for name in NAMES:
+            await machines.start_nodes([name], duration_s=2)
+        assert machines.list_started_nodes() == NAMES
+        assert not any(
+            find_mismatch(machines.disks[first], first, machines.disks[second], second)
+            for first, second in itertools.combinations(NAMES, 2)
+        )
 
     run_simulation(run())
 

@@ -1,22 +1,22 @@
-"""Open bugs of clusters that were upgraded from a5ad806."""
+"""Open bugs of rehearsals that ran on a copy of the cluster's data."""
 
 import pytest
-from tests.deploy.machines import NAMES
-from tests.deploy.test_confirmation import create_upgraded_machines, find_mismatch
-from tests.simulation.loop import run_simulation
+from tests.raft.test_divergence import UncheckedCluster
 
-pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
+pytestmark = pytest.mark.known_bug
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="1.2: a rehearsal on a copy of the data shares its nonces")
-def test_directory_of_a_rehearsal_on_copied_data_is_refused_at_the_first_start():
-    async def run():
-        rehearsal, machines, name = create_upgraded_machines(), create_upgraded_machines(), NAMES[8]
-        await rehearsal.start_nodes(NAMES)
-        rehearsal.cut_power(NAMES)
-        machines.disks[name] = rehearsal.disks[name]
-        await machines.start_nodes([name], duration_s=1)
-        await machines.start_nodes(NAMES[:8])
-        assert find_mismatch(machines.disks[NAMES[0]], NAMES[0], machines.disks[name], name)
-
-    run_simulation(run())
+@pytest.mark.xfail(
+    raises=AssertionError, reason="1.2: a copy's log that extends the cluster's has not diverged"
+)
+def test_directory_of_a_copy_loses_the_election_of_a_cluster_that_has_not_run_since():
+    cluster, rehearsal = UncheckedCluster("3"), UncheckedCluster("3")
+    for number in cluster.numbers:
+        cluster.reboot_node(number)
+        rehearsal.reboot_node(number)
+    rehearsal.run_term(2, rehearsal.numbers)
+    cluster.nodes[2].disk = rehearsal.nodes[2].disk
+    for number in cluster.numbers:
+        cluster.reboot_node(number)
+    cluster.run_ticks(100)
+    assert not cluster.nodes[2].core.leader

@@ -1,7 +1,8 @@
 """R13: confirms that a registry directory which `cluster upgrade` stamped belongs to this cluster.
 
 That command derives the id from the CAs, which a rehearsal may share. The ledger's log has better evidence:
-the random nonces of its members (R12.3). Two logs have one in common only if they are of one cluster.
+the random nonces of its members (R12.3). Two logs have one in common only if they are of one cluster, or of a
+copy of it. A copy that has run has also committed nonces that the cluster's own nodes never drew.
 
 Compaction removes nonces, so the confirmed nodes record lasting evidence. Each has a random `node_token`, and
 takes as its `cluster_tokens` those of a ledger quorum. Quorums intersect, so any two nodes' sets do too.
@@ -12,11 +13,13 @@ stamped also records its nonces as tokens, by which its stores recognize that qu
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 
-from skyledger.config.cluster import ClusterConfig
+from msgspec.structs import replace
+
+from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.net.validation import NONCE_TOKEN_PREFIX
+from skyledger.net.validation import NONCE_TOKEN_PREFIX, are_tokens_conflicting
 from skyledger.node.discovery import CALL_TIMEOUT_S, is_ledger_quorum
 from skyledger.node.stamp import (
     FOREIGN_DIRECTORY_REMEDY,
@@ -27,7 +30,8 @@ from skyledger.node.stamp import (
 )
 from skyledger.protocol.deployment import GET_LEDGER_NONCES, LedgerNonces, Stamp
 from skyledger.raft.directory import GroupDirectory
-from skyledger.raft.recovery import read_logged_nonces
+from skyledger.raft.messages import LogSummary
+from skyledger.raft.recovery import summarize_log
 from skyledger.system.clock import get_time
 from skyledger.system.disk import Disk
 from skyledger.system.errors import NodeRefusedError, SkyledgerError
@@ -39,7 +43,7 @@ MAX_NONCE_TOKENS = 128  # Bounds the sizes of a stamp and a `Hello`.
 
 def check_local_directories(cluster: ClusterConfig, disks: Mapping[str, Disk]) -> None:
     """Refuse a foreign directory before it is stamped, if `disks`, by node, include a ledger quorum."""
-    nonces = {name: each for name, disk in disks.items() if (each := _read_ledger_nonces(disk))}
+    nonces = {name: each for name, disk in disks.items() if (each := _summarize_ledger(disk).nonces)}
     matching_nodes = {name: {peer for peer in nonces if nonces[peer] & nonces[name]} for name in nonces}
     confirmed_nodes = {name for name in nonces if is_ledger_quorum(cluster, matching_nodes[name])}
     for name in nonces:
@@ -66,24 +70,22 @@ class DirectoryConfirmation:
         self._network = network
         self._disk = disk
         self._get_stamp = get_stamp
-        self._nonces: frozenset[int] = frozenset()
+        self._log = LogSummary()
         self._reread_at = -math.inf
         self._read_lock = asyncio.Lock()
         network.register_handler(GET_LEDGER_NONCES, self._answer_request)
 
     async def confirm_directory(self, wait_for: Callable[[str], Awaitable[None]]) -> tuple[str, ...]:
-        """Wait until a confirmed peer or a ledger quorum shares a nonce. Raises `NodeRefusedError`.
+        """Wait until peers with the same ledger determine the `cluster_tokens`, and return those.
 
-        Return the `cluster_tokens`, if they are known by then.
+        Raises `NodeRefusedError`.
         """
         while await self.read_nonces():
             replies = await self._poll_nodes()
             matching = self._select_matching(replies)
-            confirmed_nodes = {node for node, reply in replies.items() if reply.is_confirmed}
-            if matching.keys() & confirmed_nodes or is_ledger_quorum(self._cluster, matching):
-                return self._choose_tokens(matching)
-            if is_ledger_quorum(self._cluster, confirmed_nodes):
-                raise NodeRefusedError(_describe_foreign_directory(self._get_stamp().node))
+            if tokens := self._choose_tokens(replies, matching):
+                return tokens
+            self._check_peers(matching, (node for node in replies if replies[node].is_confirmed))
             await wait_for(
                 "a majority of two sites' registry nodes to confirm this upgraded directory; only "
                 f"{', '.join(sorted(matching))} answered with the same ledger"
@@ -91,78 +93,136 @@ class DirectoryConfirmation:
         return ()  # A log without entries contradicts no cluster.
 
     async def fetch_tokens(self) -> tuple[str, ...]:
-        """Return the `cluster_tokens` of the nodes that share a nonce with this one, if they are known.
+        """Return the `cluster_tokens` of the nodes with the same ledger, if they are known.
 
-        Raises `NodeRefusedError` if a ledger quorum has tokens, and shares no nonce.
+        Raises `NodeRefusedError` if a ledger quorum has tokens and another ledger.
         """
         if not await self.read_nonces():
             return ()
         replies = await self._poll_nodes()
         matching = self._select_matching(replies)
-        tokens = self._choose_tokens(matching, _select_nonce_tokens(replies[node] for node in matching))
-        nodes_with_tokens = (node for node, reply in replies.items() if reply.stamp.cluster_tokens)
-        if not tokens and is_ledger_quorum(self._cluster, nodes_with_tokens):
-            raise NodeRefusedError(_describe_foreign_directory(self._get_stamp().node))
-        return tokens
+        if tokens := self._choose_tokens(replies, matching, _select_nonce_tokens(matching.values())):
+            return tokens
+        self._check_peers(matching, (node for node in replies if replies[node].stamp.cluster_tokens))
+        return ()
 
     async def save_nonces(self) -> None:
         text = " ".join(map(str, sorted(await self.read_nonces())))
         await asyncio.to_thread(write_file, self._disk, NONCES_FILE, text.encode())
 
-    def _select_matching(self, replies: Mapping[str, LedgerNonces]) -> dict[str, Stamp]:
-        return {node: reply.stamp for node, reply in replies.items() if reply.nonces & self._nonces}
+    def _select_matching(self, replies: Mapping[str, LedgerNonces]) -> dict[str, LedgerNonces]:
+        """A copy of the cluster shares the nonces from before the copy, so one common nonce is not enough."""
+        contradicting = {node for node in replies if _is_contradicted(self._log, node, replies[node].log)}
+        if is_ledger_quorum(self._cluster, contradicting):
+            return {}
+        return {
+            node: reply
+            for node, reply in replies.items()
+            if node not in contradicting and reply.log.nonces & self._log.nonces
+        }
+
+    def _check_peers(self, matching: Collection[str], started_nodes: Iterable[str]) -> None:
+        if is_ledger_quorum(self._cluster, (node for node in started_nodes if node not in matching)):
+            raise NodeRefusedError(_describe_foreign_directory(self._get_stamp().node))
 
     def _choose_tokens(
-        self, stamps: Mapping[str, Stamp], nonce_tokens: Iterable[str] = ()
+        self,
+        replies: Mapping[str, LedgerNonces],
+        matching: Mapping[str, LedgerNonces],
+        nonce_tokens: Iterable[str] = (),
     ) -> tuple[str, ...]:
-        tokens = {token for stamp in stamps.values() for token in stamp.cluster_tokens}
-        node_tokens = {node: stamp.node_token for node, stamp in stamps.items() if stamp.node_token}
-        if not tokens and is_ledger_quorum(self._cluster, node_tokens):
-            tokens = {*node_tokens.values(), *nonce_tokens}
-        return tuple(sorted(tokens))
+        stamps = {node: reply.stamp for node, reply in matching.items()}
+        node_tokens = {
+            node: stamp.node_token
+            for node, stamp in stamps.items()
+            if stamp.node_token and not stamp.cluster_tokens
+        }
+        for stamp in stamps.values():
+            if stamp.cluster_tokens and self._are_tokens_trusted(
+                stamp.cluster_tokens, replies, node_tokens.values()
+            ):
+                return stamp.cluster_tokens
+        if is_ledger_quorum(self._cluster, node_tokens):
+            return tuple(sorted({*node_tokens.values(), *nonce_tokens}))
+        return ()
+
+    def _are_tokens_trusted(
+        self, tokens: tuple[str, ...], replies: Mapping[str, LedgerNonces], pending_tokens: Iterable[str]
+    ) -> bool:
+        """A minority's `tokens` may be a rehearsal's, unless they include one of `pending_tokens`.
+
+        Those are the `node_token`s of the nodes that have no `cluster_tokens` yet.
+        """
+        holders = {
+            node
+            for node, reply in replies.items()
+            if reply.stamp.cluster_tokens and not are_tokens_conflicting(tokens, reply.stamp.cluster_tokens)
+        }
+        if not set(tokens).isdisjoint(pending_tokens) or is_ledger_quorum(self._cluster, holders):
+            return True
+        name = self._get_stamp().node
+        holders = {node for node in holders if not _is_contradicted(replies[node].log, name, self._log)}
+        sites = (self._cluster.list_nodes(site, Role.REGISTRY) for site in self._cluster.sites)
+        return any(2 * len(holders.intersection(nodes)) > len(nodes) for nodes in sites)
 
     async def _poll_nodes(self) -> dict[str, LedgerNonces]:
         nodes = self._cluster.list_registry_nodes(self._cluster.sites)
         results = await asyncio.gather(*map(self._fetch_nonces, nodes))
-        return {node: reply for node, reply in zip(nodes, results, strict=True) if reply and reply.nonces}
+        return {node: reply for node, reply in zip(nodes, results, strict=True) if reply and reply.log.nonces}
 
     async def read_nonces(self) -> frozenset[int]:
         async with self._read_lock:
-            if (
-                not self._nonces or get_time() >= self._reread_at
-            ):  # A blank node has none until it catches up.
-                self._nonces |= await asyncio.to_thread(_read_ledger_nonces, self._disk)
+            if not self._log.nonces or get_time() >= self._reread_at:  # A blank node has none at first.
+                log = await asyncio.to_thread(_summarize_ledger, self._disk)
+                self._log = replace(log, nonces=log.nonces | self._log.nonces)
                 self._reread_at = get_time() + NONCES_LIFETIME_S
-            return self._nonces
+            return self._log.nonces
 
-    async def _answer_request(self, _caller: Identity, _request: None) -> LedgerNonces:
+    async def _answer_request(self, _caller: Identity, log: LogSummary) -> LedgerNonces:
+        if _is_contradicted(log, self._get_stamp().node, self._log):
+            self._reread_at = -math.inf  # The cached summary may precede the caller's.
         try:
-            nonces = await self.read_nonces()
-            return LedgerNonces(nonces, await asyncio.to_thread(is_confirmed, self._disk), self._get_stamp())
+            await self.read_nonces()
+            confirmed = await asyncio.to_thread(is_confirmed, self._disk)
         except OSError as error:
             raise RpcError(ErrorCode.UNAVAILABLE, f"cannot read the ledger's log: {error}") from error
+        return LedgerNonces(self._log, confirmed, self._get_stamp())
 
     async def _fetch_nonces(self, node: str) -> LedgerNonces | None:
         try:
-            return await self._network.call(node, GET_LEDGER_NONCES, None, timeout_s=CALL_TIMEOUT_S)
+            return await self._network.call(node, GET_LEDGER_NONCES, self._log, timeout_s=CALL_TIMEOUT_S)
         except RpcError:
             return None
 
 
+def _is_contradicted(log: LogSummary, peer: str, peer_log: LogSummary) -> bool:
+    """Return whether `log` has committed a nonce that `peer` never drew, or only nonces that it lacks.
+
+    A node logs its nonce before it sends it, so then `log` is foreign or `peer` has an old disk.
+    """
+    if not log.committed_nonces:
+        return False
+    if log.commit_index < peer_log.snapshot_index:
+        return peer_log.nonces.isdisjoint(log.committed_nonces.values())
+    nonce = log.committed_nonces.get(peer)
+    return nonce is not None and nonce not in peer_log.nonces | peer_log.own_nonces
+
+
 def _select_nonce_tokens(replies: Iterable[LedgerNonces]) -> list[str]:
     """Return the lowest replicated nonces, so that similar logs give intersecting selections."""
-    counts = Counter(nonce for reply in replies for nonce in reply.nonces)
+    counts = Counter(nonce for reply in replies for nonce in reply.log.nonces)
     nonces = sorted(nonce for nonce, count in counts.items() if count > 1)
     return [f"{NONCE_TOKEN_PREFIX}{nonce:x}" for nonce in nonces[:MAX_NONCE_TOKENS]]
 
 
-def _read_ledger_nonces(disk: Disk) -> frozenset[int]:
+def _summarize_ledger(disk: Disk) -> LogSummary:
     saved_nonces = map(int, filter(bytes.isdigit, (read_file(disk, NONCES_FILE) or b"").split()))
-    return read_logged_nonces(GroupDirectory(disk, LEDGER_DIRECTORY)).union(saved_nonces)
+    log = summarize_log(GroupDirectory(disk, LEDGER_DIRECTORY))
+    return replace(log, nonces=log.nonces.union(saved_nonces))
 
 
 def _describe_foreign_directory(name: str) -> str:
     return (
-        f"{name} has a foreign data directory: its ledger has nothing in common with that of a majority at "
+        f"{name} has a foreign data directory: its ledger has another history than that of a majority at "
         f"two sites; {FOREIGN_DIRECTORY_REMEDY}"
     )

@@ -8,6 +8,7 @@ import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
+from skyledger.raft.messages import LogSummary
 from skyledger.specs.stored import AddedIn, StoredMap
 
 
@@ -36,7 +37,7 @@ class FormationReport(msgspec.Struct, frozen=True):
 
 
 class LedgerNonces(msgspec.Struct, frozen=True):
-    nonces: frozenset[int]  # All that the node's ledger log and snapshots hold.
+    log: LogSummary  # Its `nonces` include those that the node saved before it had tokens.
     is_confirmed: bool  # The node's directory is known to belong to this cluster.
     stamp: Stamp
 
@@ -83,6 +84,7 @@ GET_FORMATION_REPORT: Method[None, FormationReport] = Method(
     is_diagnostic=True,
     allows_readers=True,
 )
-GET_LEDGER_NONCES: Method[None, LedgerNonces] = Method(
-    "get_ledger_nonces", NoneType, LedgerNonces, (Role.REGISTRY,), (Role.REGISTRY,), is_diagnostic=True
+# The request is the caller's own log.
+GET_LEDGER_NONCES: Method[LogSummary, LedgerNonces] = Method(
+    "get_ledger_nonces", LogSummary, LedgerNonces, (Role.REGISTRY,), (Role.REGISTRY,), is_diagnostic=True
 )
