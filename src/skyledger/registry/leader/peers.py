@@ -1,6 +1,7 @@
 """Collects the other sites' reports, and decides which sites are live and which are silent."""
 
 import asyncio
+import contextlib
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, ReplyT, RequestT, RpcError
@@ -39,6 +40,8 @@ class Peers:
         self._answered_at = dict.fromkeys(self._reports, float("-inf"))
         self._connected_nodes: set[str] = set()  # Their latest poll had a report, or expired while connected.
         self._elections = {site: ElectionMonitor(context, site) for site in self._reports}
+        self._unanswered_sites = self._reports.keys() - context.machine.silent_seconds.keys()
+        self._all_sites_answered = asyncio.Event()
         self.reports_received: EventSource[()] = EventSource()
 
     def start(self) -> None:
@@ -48,6 +51,12 @@ class Peers:
             for node in self._context.cluster.list_nodes(site, Role.REGISTRY):
                 self._context.start_task(self._run_polls, site, node)
         self._context.run_on_events(self._commit_silence, self.reports_received)
+
+    async def wait_for_first_reports(self) -> None:
+        """Wait for the sites that are not logged as silent, for the term's first `PEER_TIMEOUT_S` at most."""
+        if self._unanswered_sites and (timeout_s := self._started_at + PEER_TIMEOUT_S - get_time()) > 0:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._all_sites_answered.wait(), timeout_s)
 
     def is_live(self, site: str) -> bool:
         has_report = site in self._reports and self._reports[site].version != (0, 0)
@@ -127,6 +136,9 @@ class Peers:
                 self._record_report(aged.report, reported_at)
             if subject in self._reports and subject != site:
                 self._fence_timers[subject].record_observation(get_time() - reported_at, get_time())
+        self._unanswered_sites.discard(site)
+        if not self._unanswered_sites:
+            self._all_sites_answered.set()
         self._update_quorum_timers()
         self.reports_received.emit()
 

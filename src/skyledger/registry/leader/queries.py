@@ -24,6 +24,7 @@ from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.external_inputs import ExternalInputMonitor
 from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.stalls import StallDetector
 from skyledger.system.clock import get_time
@@ -36,11 +37,13 @@ class QueryHandler:
         self,
         context: LeaderContext,
         link: LedgerLink,
+        peers: Peers,
         reporter: Reporter,
         external_inputs: ExternalInputMonitor,
     ) -> None:
         self._context = context
         self._link = link
+        self._peers = peers
         self._reporter = reporter
         self._external_inputs = external_inputs
         self._freezer = ViewFreezer(context)
@@ -114,6 +117,8 @@ class QueryHandler:
         return estimate_fence_cost(campaign.ledger, report, status.sites)
 
     async def build_status(self, campaign: SiteCampaign | None) -> Status:
+        if campaign and (self._link.is_fresh or not campaign.state.frozen_view):
+            await self._peers.wait_for_first_reports()  # A new leader would omit other sites' done jobs.
         async with self._status_lock:
             is_fresh = self._link.is_fresh
             if campaign and is_fresh:

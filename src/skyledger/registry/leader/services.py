@@ -69,7 +69,7 @@ class LeaderServices:
             self.reuser,
         )
         external_inputs = ExternalInputMonitor(context, peers)
-        self.queries = QueryHandler(context, link, self.reporter, external_inputs)
+        self.queries = QueryHandler(context, link, peers, self.reporter, external_inputs)
         self.publisher = Publisher(context, link, peers, replicator, self.queries)
         self.controller = Controller(context, link, peers, self.receiver)
         self.row_router = RowRouter(context, peers)
