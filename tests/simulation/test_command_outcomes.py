@@ -170,6 +170,20 @@ async def test_discard_limit_covers_the_unreported_jobs_of_a_cut_off_site(cluste
 
 
 @pytest.mark.slow
+@simulate_cluster(policy=NO_FENCING, pipeline={"job_seconds": 1.0})
+async def test_silent_site_refuses_a_supersession_before_its_pause(cluster):
+    client = cluster.operators[LYRA]
+    await cluster.submit_campaign()
+    cluster.isolate_site(NORTHMOOR)
+    await asyncio.sleep(STALE_AFTER_S + 1)
+    actions = (await client.get_records(CAMPAIGN)).actions
+    with pytest.raises(InputError, match="northmoor is silent"):
+        async with save_done_work(client, CAMPAIGN, None, print):
+            pytest.fail("the loss was not confirmed")
+    assert (await client.get_records(CAMPAIGN)).actions == actions
+
+
+@pytest.mark.slow
 @simulate_cluster(**FAST)
 async def test_waiting_publication_ends_when_its_campaign_is_superseded(cluster):
     client, plan = cluster.operators[LYRA], build_variant_plan(cluster)

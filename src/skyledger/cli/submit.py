@@ -80,7 +80,9 @@ def submit_campaign(
         """Return the campaign's job count, and an upper bound on the done jobs that were discarded."""
         await client.confirm_ledger()
         for campaign in await client.list_campaigns():
-            if campaign.name == config.name and campaign.state not in ("cancelled", "superseded"):
+            if campaign.name == config.name:
+                if campaign.state in ("cancelled", "superseded"):  # The ledger would refuse after the pause.
+                    raise InputError(f"name: campaign {config.name!r} is {campaign.state}; use another name")
                 await _check_same_campaign(client, config, campaign_path)
                 return campaign.total_job_count, 0
         _, plan, request, contents = await prepare_submission(client)

@@ -17,6 +17,7 @@ from skyledger.system.errors import InputError
 
 POLL_INTERVAL_S = 0.25
 PROGRESS_TIMEOUT_S = 60.0
+SILENCE_TIMEOUT_S = 3 * STALE_AFTER_S  # Covers a failover.
 
 
 class LossBound(NamedTuple):
@@ -47,7 +48,7 @@ async def save_done_work(
 
     Raise `InputError` if that bound is not confirmed. The pause is undone unless the body succeeds.
     """
-    status = await client.get_status(campaign)
+    status = await _check_silent_sites(client, campaign, max_discarded_job_count)
     if status.accepted_job_count == status.total_job_count:
         yield LossBound(0, None)
         return
@@ -70,6 +71,23 @@ async def save_done_work(
             undo_command = "pause" if was_paused else "resume"
             notify(f"warning: if campaign {campaign} is still open, run `skyledger {undo_command}`")
         raise
+
+
+async def _check_silent_sites(
+    client: OperatorClient, campaign: str, max_discarded_job_count: int | None
+) -> Status:
+    """Refuse before the pause if silent sites' unaccepted jobs, which no pause saves, exceed the limit."""
+    deadline = get_time() + SILENCE_TIMEOUT_S
+    while True:
+        status = await client.get_status(campaign)
+        silent_sites = (site for site in status.sites.values() if site.stale)
+        job_count = sum(site.owned_job_count - site.accepted_job_count for site in silent_sites)
+        if job_count <= (max_discarded_job_count or 0):
+            return status
+        if get_time() >= deadline:
+            _confirm_loss(status, max_discarded_job_count, _count_acceptable_jobs(status))
+            return status
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 def _has_operator_pause(actions: list[Action | LedgerEvent]) -> bool:
@@ -112,8 +130,9 @@ def _count_acceptable_jobs(status: Status) -> int:
     return sum(site.acceptable_job_count for site in status.sites.values() if not site.stale)
 
 
-def _confirm_loss(status: Status, max_discarded_job_count: int | None) -> int:
-    job_count = status.done_job_count - status.accepted_job_count
+def _confirm_loss(status: Status, max_discarded_job_count: int | None, saved_job_count: int = 0) -> int:
+    """`saved_job_count` of the acceptable jobs are expected to be accepted during a later pause."""
+    job_count = status.done_job_count - status.accepted_job_count - saved_job_count
     # A cut-off site does not receive the pause, and may finish every job that it owns.
     unreported_counts = {
         name: site.owned_job_count - site.done_job_count
@@ -131,7 +150,7 @@ def _confirm_loss(status: Status, max_discarded_job_count: int | None) -> int:
         for site, count in unreported_counts.items()
         if count
     ]
-    if acceptable_count := _count_acceptable_jobs(status):
+    if acceptable_count := _count_acceptable_jobs(status) - saved_job_count:
         lines.append(f"{acceptable_count:,} wait for a second site; see `skyledger status`, and submit again")
     if job_count > acceptable_count:
         lines.append(
