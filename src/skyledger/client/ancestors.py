@@ -32,12 +32,12 @@ async def read_ancestry(client: OperatorClient, config: CampaignConfig, *, super
         if parent.reuse_refusal:
             raise InputError(parent.reuse_refusal)
         names = [name for name in (parent.name, *parent.sources) if not campaigns[name].reuse_refusal]
-    sources = {name: await _read_ancestor(client, name) for name in names}
+    sources = {name: await read_ancestor(client, name) for name in names}
     superseded = None
     for name, campaign in campaigns.items():
         if supersedes and campaign.state not in CLOSED_STATES and name != config.name:
-            superseded = sources.get(name) or await _read_ancestor(client, name)
-    rejections = await _read_rejections(client, config, campaigns, sources)
+            superseded = sources.get(name) or await read_ancestor(client, name)
+    rejections = await read_rejections(client, config, campaigns, sources)
     known = sources | ({superseded.name: superseded} if superseded else {})
     predecessors = (
         [] if config.keep_exclusions is False else [*names[:1], *([superseded.name] if superseded else [])]
@@ -65,7 +65,7 @@ async def _read_distant_predecessors(
         records = known[name].records if name in known else await client.get_records(name)
         if paths[name] and list_operator_exclusions(records.actions):
             for item in (name, *paths[name]):
-                ancestors[item] = ancestors.get(item) or await _read_ancestor(client, item)
+                ancestors[item] = ancestors.get(item) or await read_ancestor(client, item)
             later_plans = [ancestors[item].expander for item in paths[name]]
             distant_predecessors.append(DistantPredecessor(*ancestors[name], later_plans))
         if not (keys := records.spec.succession_keys) or keys.keep_exclusions is not False:
@@ -75,7 +75,7 @@ async def _read_distant_predecessors(
     return distant_predecessors
 
 
-async def _read_rejections(
+async def read_rejections(
     client: OperatorClient,
     config: CampaignConfig,
     campaigns: Mapping[str, CampaignListing],
@@ -123,6 +123,6 @@ def _list_lineage(spec: CampaignSpec) -> set[str]:
     return {spec.name, *(origin.campaign for origin in (spec.reuse.origins if spec.reuse else ()))}
 
 
-async def _read_ancestor(client: OperatorClient, name: str) -> Ancestor:
+async def read_ancestor(client: OperatorClient, name: str) -> Ancestor:
     records = await client.get_records(name)
     return Ancestor(records, PlanExpander(await read_plan(client, records.spec)))

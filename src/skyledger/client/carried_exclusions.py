@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.client.renamed_jobs import RenameResolver
+from skyledger.client.renamed_jobs import RenameResolver, Replacements
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.redaction import redact_credentials
 from skyledger.ledger.exclusions import list_operator_exclusions
@@ -43,6 +43,8 @@ def carry_exclusions(
     expander: PlanExpander,
     config: CampaignConfig,
     distant_predecessors: Sequence[DistantPredecessor] = (),
+    *,
+    resolves_renames: bool = True,
 ) -> list[AuditRecord]:
     """Return the exclusions with their jobs renumbered. Raise `InputError` if one may be obsolete."""
     carried, changes, ambiguities = [], [], []
@@ -53,7 +55,8 @@ def carry_exclusions(
     # The latest exclusion refers to the latest row.
     nearest = [DistantPredecessor(records, earlier, ()) for records, earlier in reversed(predecessors)]
     for records, earlier, later_plans in (*nearest, *distant_predecessors):
-        resolver = RenameResolver(matcher := PlanMatcher(earlier, expander))
+        matcher = PlanMatcher(earlier, expander)
+        resolver = RenameResolver(matcher) if resolves_renames else None
         later_matchers = [PlanMatcher(expander, later) for later in later_plans]
         for record, action in list_operator_exclusions(records.actions):
             jobs_by_block: defaultdict[int, BitMap] = defaultdict(BitMap)
@@ -97,7 +100,7 @@ def _find_paired_jobs(matcher: PlanMatcher, block: int, jobs: BitMap) -> BitMap:
 
 
 def _match_jobs(
-    matcher: PlanMatcher, resolver: RenameResolver, action: ExcludeJobs, rerun_ids: Sequence[str]
+    matcher: PlanMatcher, resolver: RenameResolver | None, action: ExcludeJobs, rerun_ids: Sequence[str]
 ) -> tuple[dict[int, tuple[BitMap, BitMap]], list[str]]:
     """Return the new plan's jobs that `action` excluded, and those of them that changed, by block.
 
@@ -112,7 +115,7 @@ def _match_jobs(
             if not graph.is_patch_block(block):
                 is_changed = ~matcher.find_unchanged_images(job_set.block)[pairs.jobs]
                 matches[block][1].update(pairs.other_jobs[is_changed])
-    replacements = resolver.find_replacements(excluded_jobs)
+    replacements = resolver.find_replacements(excluded_jobs) if resolver else Replacements({}, [])
     for (block, job), has_changed in replacements.jobs.items():
         matches[block][0].add(job)
         if has_changed:

@@ -9,17 +9,20 @@ from msgspec.structs import asdict, replace
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
-from skyledger.client.succession import build_succession_keys
+from skyledger.client.succession import Ancestor, build_succession_keys
+from skyledger.client.unstored_keys import list_contradicted_keys
 from skyledger.config.campaign import CampaignConfig, Policy
 from skyledger.plan.builder import build_plan
+from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan, encode_plan
 from skyledger.specs.policy import PolicySpec
 
 
 async def list_changed_sections(client: OperatorClient, config: CampaignConfig) -> list[str]:
     """Return the sections of `config`, other than the pipeline, that differ from those submitted."""
-    spec = (await client.get_records(config.name)).spec
-    sections = await asyncio.to_thread(_compare_plans, await read_plan(client, spec), config)
+    records = await client.get_records(config.name)
+    spec, plan = records.spec, await read_plan(client, records.spec)
+    sections = await asyncio.to_thread(_compare_plans, plan, config)
     if config.shares != spec.shares:
         sections.append("shares")
     if spec.policy not in (config.policy.build_spec(), _build_version_2_policy(config.policy)):
@@ -34,6 +37,8 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
     if spec.succession_keys:
         keys = asdict(build_succession_keys(config))
         sections += [key for key, value in asdict(spec.succession_keys).items() if keys[key] != value]
+    elif not sections:
+        sections += await list_contradicted_keys(client, config, Ancestor(records, PlanExpander(plan)))
     return sections
 
 
