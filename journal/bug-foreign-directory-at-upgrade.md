@@ -44,5 +44,16 @@ The third site's registry nodes therefore stay refused, and their message says t
 A backup without a common nonce, or of a5ad806, cannot be told from a rehearsal. Its stores still exit, and their message says how to stamp them again with their files. No refusal advises deleting data.
 Tests: `test_quorum_restored_from_a_backup_without_tokens_accepts_stores_and_no_diverged_ledger` and `test_store_with_other_tokens_...`.
 
-**Still open.** A rehearsal on a copy of the cluster's own data shares its nonces. Its directory is refused once the real cluster has tokens, but passes its own to a cluster that has none yet (`tests/known_bugs/test_rehearsals.py`).
-Ignoring peers' tokens would leave the third site waiting whenever only one other site is up.
+**Fifth round.** A rehearsal on a copy of the cluster's own data shares its older nonces, so it was confirmed, and passed its tokens to a cluster that had none.
+
+- A node logs its nonce before it sends it. A peer therefore no longer confirms a ledger that has committed a nonce which that peer never drew. A peer that only lags still confirms it.
+- A node adopts tokens only from a quorum, from a majority of one site whose ledger it does not contradict, or if they include the token of a node that still waits. Otherwise a quorum without tokens draws its own.
+
+Requiring a quorum for every adoption was rejected, because the third site would wait whenever only one other site is up. Requiring peers to hold all committed nonces would make a lagging site block the start.
+A store needed no change: it deletes only on a fact about a named campaign, never because a ledger lacks one.
+
+The cost is that one confirmed peer no longer suffices. Tests: the two `rehearsal_on_copied_data` tests and `test_old_disks_of_the_cluster_are_confirmed`. On real processes, one directory of a
+rehearsal that ran a5ad806, 8131c54 or this build, and had cancelled the campaign, exited with code 4, and the release kept every file.
+
+**Limits.** A whole site with a rehearsal's directories and tokens exceeds the fault budget. To a site that has not run since the copy and sees no third site, it looks like one that was upgraded earlier.
+A copy of data that is already stamped is covered only by [R12.9](bug-diverged-logs.md).

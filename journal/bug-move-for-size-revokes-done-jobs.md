@@ -28,6 +28,8 @@ If nobody acts before the timeout, those done jobs still run again. These design
 | Copy the done rows and packs to the new owner | The release would have results of a revoked epoch, which P2 forbids and `verify` refuses. Relabelling them would falsify their provenance |
 | Move only the remaining jobs | The plan fixes the blocks, and each has one owner, epoch and manifest |
 | Let another site's workers run them under the owner's epoch | It keeps every promise, but needs leases, reports and pack writes across sites, a site for each row, and a new release format |
+| Let the new owner reuse the done results, as a successor does | Reuse reads accepted manifests with a receipt, and a partly done block has neither |
+| Report no job as done until its whole block is | It only hides the count: the same jobs run again |
 | Never move a started block | An unattended campaign never ends, and the only way to move the block, a fence, revokes all of the site's unaccepted jobs |
 
 Two cheaper designs were later run on the bug's script, with real processes, and neither was kept:

@@ -36,3 +36,10 @@ Rerunning that script showed that the hung store could get every request, which 
 
 **Fourth round.** An independent tester (a model) found that a cluster on 127.0.0.1 with its dashboard on `localhost` counted two hosts, and so refused its local storage.
 Those names and `::1` no longer count (`test_aliases_of_the_local_host_count_as_no_additional_host`). Other loopback addresses remain separate hosts, as they are for placement.
+
+**Why the one-host case has no fix.** The path, the mount table, `/etc/fstab` and the cluster file are the same for a bare mount point and for a trial cluster's directory.
+Only a later mount distinguishes them, so any rule that refuses the first also refuses the second. Recording the device in the registry would add nothing, since the marker already detects that mount.
+
+No confirmed write is lost. On real processes, the site confirmed jobs on the bare directory, the empty storage then replaced it, and the site's nodes rebooted.
+For 100 s the stores named the missing marker and wrote nothing, and the hidden directory kept its 19 files. After a copy of that tree to the storage, the campaign published and verified with no refused job.
+As in any outage of the storage, other sites may recompute unaccepted blocks after twice `fence_after_s`. The manual now has that remedy.

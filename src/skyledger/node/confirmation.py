@@ -87,8 +87,8 @@ class DirectoryConfirmation:
                 return tokens
             self._check_peers(matching, (node for node in replies if replies[node].is_confirmed))
             await wait_for(
-                "a majority of two sites' registry nodes to confirm this upgraded directory; only "
-                f"{', '.join(sorted(matching))} answered with the same ledger"
+                "a majority of two sites' registry nodes to confirm this upgraded directory; "
+                f"{', '.join(sorted(matching)) or 'none'} answered with the same ledger"
             )
         return ()  # A log without entries contradicts no cluster.
 
