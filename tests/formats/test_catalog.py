@@ -92,3 +92,11 @@ def test_column_metadata_is_kept_and_changes_the_schema_id():
     leaf = encode_leaf(annotated, PATCH, ORDER)
     assert get_column_metadata(read_leaf_schema(leaf.contents).field("source_row")) == metadata
     assert leaf.schema_id != encode_leaf(table, PATCH, ORDER).schema_id
+
+
+def test_row_groups_of_array_columns_are_bounded_in_bytes():
+    table = make_table(np.full(1000, PATCH))
+    spectra = pa.FixedSizeListArray.from_arrays(np.zeros(1000 * 6000, np.float32), 6000)
+    for source, group_count in ((table, 1), (table.append_column("spectrum", spectra), 3)):
+        metadata = pq.read_metadata(pa.BufferReader(encode_leaf(source, PATCH, ORDER).contents))
+        assert (metadata.num_rows, metadata.num_row_groups) == (1000, group_count)

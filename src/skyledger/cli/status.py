@@ -40,7 +40,8 @@ def show_status(
     watch: Annotated[
         bool,
         typer.Option(
-            "--watch", help="Repeat every second. Exit with code 3 if the campaign is blocked or cancelled."
+            "--watch",
+            help="Repeat every second. Exit with code 3 if the campaign is blocked, cancelled or superseded.",
         ),
     ] = False,
     as_json: JsonOption = False,
@@ -48,8 +49,10 @@ def show_status(
     """Show the campaign's progress as one site sees it."""
 
     async def print_statuses(client: OperatorClient) -> None:
+        name = campaign
         while True:
-            status = await _get_explained_status(client, campaign)
+            status = await _get_explained_status(client, name)
+            name = status.campaign  # A successor's completion must not pass for this campaign's.
             (print_json if as_json else _print_status)(status)
             if watch and status.state in ("blocked", "cancelled", "superseded"):
                 raise typer.Exit(ReleaseRefusedError.exit_code)

@@ -26,6 +26,7 @@ ADDED_COLUMNS = (INDEX_COLUMN, "object_id", "patch")
 PARTITION_COLUMNS = ("Norder", "Dir", "Npix")  # Readers derive these from a leaf's path.
 
 _MAX_GROUP_ROWS = 8192  # A cone search reads whole row groups (journal/catalog-server.md).
+_MAX_GROUP_ARRAY_BYTES = 8 << 20  # Of text and arrays, whose size the number of rows does not bound.
 _MIN_ZSTD_ROWS = 500  # In a smaller leaf, zstd doubles the time to write for a few percent of the bytes.
 
 
@@ -170,7 +171,8 @@ def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
         store_schema=False,
         write_batch_size=1 if is_large_table(table) else None,  # A page ends only between batches.
     ) as writer:
-        group_count = math.ceil(table.num_rows / _MAX_GROUP_ROWS)
+        array_bytes = sum(column.nbytes for column in table.columns if not pa.types.is_primitive(column.type))
+        group_count = math.ceil(max(table.num_rows / _MAX_GROUP_ROWS, array_bytes / _MAX_GROUP_ARRAY_BYTES))
         writer.write_table(table, row_group_size=math.ceil(table.num_rows / group_count))
         writer.add_key_value_metadata({COLUMNS_KEY: column_metadata})
     return bytes(sink.getvalue())
