@@ -73,3 +73,21 @@ def measure_distance_arcsec(plan, exposure_index, detector, patch):
     x, y = project_positions(*get_pointing(plan, exposure_index), ra.rad, dec.rad)
     (left, bottom), _, (right, top), _ = plan.camera.corners[detector]
     return np.degrees(np.hypot(x - np.clip(x, left, right), y - np.clip(y, bottom, top)).min()) * 3600
+
+
+def measure_separation_arcsec(plan, exposure_index, detector, patch):
+    """Returns the angle between any convex detector and a patch's boundary, or 0 if that enters it."""
+    sample_count = max(2 ** (15 - plan.patch_order), 8)
+    ra, dec = cdshealpix.vertices(np.array([patch]), plan.patch_order, step=sample_count, num_threads=1)
+    x, y = project_positions(*get_pointing(plan, exposure_index), ra.rad.ravel(), dec.rad.ravel())
+    points = np.stack([x, y, np.ones_like(x)], axis=1)
+    starts = np.column_stack([plan.camera.corners[detector].astype(float), np.ones(4)])
+    points, starts = (item / np.linalg.norm(item, axis=1, keepdims=True) for item in (points, starts))
+    ends = np.roll(starts, -1, axis=0)
+    poles = np.cross(starts, ends)
+    poles /= np.linalg.norm(poles, axis=1, keepdims=True)
+    if (points @ poles.T >= 0).all(axis=1).any():
+        return 0.0
+    is_beside = (points @ np.cross(poles, starts).T >= 0) & (points @ np.cross(ends, poles).T >= 0)
+    corner_angles = 2 * np.arcsin(np.linalg.norm(points[:, None] - starts, axis=2) / 2)
+    return np.degrees(np.where(is_beside, np.arcsin(np.abs(points @ poles.T)), corner_angles).min()) * 3600

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import cdshealpix
 import numpy as np
 import pytest
@@ -6,7 +8,7 @@ from astropy.coordinates import angular_separation
 from skyledger.client.lookup import find_image_jobs
 from skyledger.config.campaign import SkyConfig
 from skyledger.plan.builder import assemble_plan
-from skyledger.plan.camera import build_lsstcam, build_single_detector_camera
+from skyledger.plan.camera import Camera, build_lsstcam, build_single_detector_camera
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_corners
 from skyledger.plan.plan import decode_plan, encode_plan
@@ -58,11 +60,43 @@ def test_input_margin_adds_the_patches_within_it(position):
     for image, patches in oracle.collect_patches_by_image(expander).items():
         for patch in set(cdshealpix.neighbours(np.array(list(patches)), 9).ravel().tolist()) - {-1}:
             distance = oracle.measure_distance_arcsec(plain, *image, patch)
-            assert distance < 300 * np.sqrt(2) + 60 if patch in patches else distance > 300
+            assert distance < 300 + 60 if patch in patches else distance > 300
     images = np.arange(3), np.zeros(3, int)
     assert list(expander.describe_images(*images).ra) == list(PlanExpander(plain).describe_images(*images).ra)
     ((block, job),) = find_image_jobs(expander, plain.exposures.ids[1])
     assert expander.expand_image_block(block).exposure_index[job] == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("position", SPECIAL_POSITIONS)
+@pytest.mark.parametrize(
+    ("corners_deg", "margin_arcsec", "patch_order"),
+    [
+        ([(0, 0), (0.01, 0), (0.01, 0.01), (0, 0.01)], 200, 12),
+        ([(3, 3), (3.9, 3.1), (3.2, 3.2), (3.05, 3.15)], 1200, 8),
+        ([(-5, -0.1), (5, -0.1), (5, 0.1), (-5, 0.1)], 3600, 6),
+    ],
+)
+def test_input_margin_has_round_corners(position, corners_deg, margin_arcsec, patch_order):
+    camera = Camera("test", ("0",), np.float32(np.radians([corners_deg])))
+    plain = build_plan_around(SPECIAL_POSITIONS[position], 1, camera=camera, patch_order=patch_order)
+    sky = SkyConfig(patch_order=patch_order, input_margin_arcsec=margin_arcsec)
+    expander = PlanExpander(assemble_plan(plain.exposures, camera, sky, plain.pipeline))
+    for image, patches in oracle.collect_patches_by_image(expander).items():
+        for patch in set(cdshealpix.neighbours(np.array(list(patches)), patch_order).ravel().tolist()) - {-1}:
+            excess = oracle.measure_separation_arcsec(plain, *image, patch) - margin_arcsec
+            assert excess < 60 if patch in patches else excess > 0
+
+
+def test_stored_plan_keeps_the_shape_of_its_margin():
+    camera = build_single_detector_camera("test", 0.1, 0.1)
+    plain, counts = build_plan_around((150, -27), 1, camera=camera), []
+    for item in (camera, replace(camera, has_rounded_margin=False)):
+        plan = assemble_plan(plain.exposures, item, SkyConfig(input_margin_arcsec=1200), plain.pipeline)
+        (patches,) = oracle.collect_patches_by_image(PlanExpander(decode_plan(encode_plan(plan)))).values()
+        assert patches == set(plan.patches.tolist())
+        counts.append(len(patches))
+    assert counts[0] < counts[1]
 
 
 def test_patch_corners_match_cdshealpix():

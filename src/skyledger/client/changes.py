@@ -12,9 +12,10 @@ from skyledger.client.plans import read_plan
 from skyledger.client.succession import Ancestor, build_succession_keys
 from skyledger.client.unstored_keys import list_contradicted_keys
 from skyledger.config.campaign import CampaignConfig, Policy
-from skyledger.plan.builder import build_plan
+from skyledger.plan.builder import plan_survey
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan, encode_plan
+from skyledger.plan.survey import load_campaign_survey
 from skyledger.specs.policy import PolicySpec
 
 
@@ -51,7 +52,10 @@ def _build_version_2_policy(policy: Policy) -> PolicySpec:
 
 def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
     """Compare values, because the digest of an earlier format version would always differ."""
-    plan = decode_plan(encode_plan(build_plan(config, submitted.shards if config.reuse_from else None)))
+    survey = load_campaign_survey(config)  # The margin's shape can affect the shards.
+    camera = dataclasses.replace(survey.camera, has_rounded_margin=submitted.camera.has_rounded_margin)
+    base = submitted.shards if config.reuse_from else None
+    plan = decode_plan(encode_plan(plan_survey(survey._replace(camera=camera), config, base)))
     has_other_margin = plan.camera.margin != submitted.camera.margin
     # `[camera]` sets neither `max_aspect_ratio` nor `margin`.
     camera = dataclasses.replace(

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from skyledger.plan.arrays import FloatArray
+from skyledger.plan.margins import MAX_MARGIN_EXCESS, build_margin_parts
 from skyledger.plan.sphere import compute_edges, compute_lengths, compute_quad_centers, normalize_vectors
 
 _LSSTCAM_RAFT_PITCH_DEG = 0.7055
@@ -36,6 +37,9 @@ class Camera:
     # inputs, so the plan stores it.
     max_aspect_ratio: float = 3.0
     margin: float = 0.0  # An image is an input of the patches within this angle of it, in radians.
+    has_rounded_margin: bool = (
+        True  # False in a plan before version 5, whose inputs `padded_corners` defines.
+    )
 
     @property
     def detector_count(self) -> int:
@@ -83,8 +87,21 @@ class Camera:
 
     @cached_property
     def padded_corners(self) -> NDArray[np.float32]:
-        """`corners`, with each edge moved out by at least `margin`. The planner uses only these."""
+        """`corners`, with each edge moved out by at least `margin`. They determine an image's block."""
         return _pad_corners(self.corners, self.margin) if self.margin else self.corners
+
+    @cached_property
+    def margin_parts(self) -> "Camera | None":
+        """A camera with equally many consecutive footprints for each detector, which cover its margin.
+
+        None if `padded_corners` are accurate enough.
+        """
+        if not (self.margin and self.has_rounded_margin):
+            return None
+        corners = _convert_to_vectors(self.corners)
+        if compute_lengths(self.corner_vectors - corners).max() <= self.margin + MAX_MARGIN_EXCESS:
+            return None
+        return Camera(self.name, (), build_margin_parts(corners, self.margin).reshape(-1, 4, 2))
 
     @cached_property
     def corner_vectors(self) -> FloatArray:

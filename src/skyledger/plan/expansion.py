@@ -15,7 +15,6 @@ from skyledger.plan.classification import ImageClassifier
 from skyledger.plan.footprints import Footprints, project_in_chunks
 from skyledger.plan.images import ImageColumns, describe_images
 from skyledger.plan.plan import Plan
-from skyledger.plan.raster import rasterize_quads
 from skyledger.system.errors import SkyledgerError
 
 _CHUNK_IMAGES = 24_000  # Bounds the temporary arrays.
@@ -180,12 +179,11 @@ class PlanExpander:
     ) -> IntArray:
         """Return ascending (patch's offset in the shard, image) pairs, each packed into one integer."""
         cell, order = self.plan.shards.get_cell(shard)
-        face, patch_bits = cell >> (2 * order), 2 * (self.plan.patch_order - order)
+        patch_bits = 2 * (self.plan.patch_order - order)
         dtype = np.int32 if patch_bits + image_bits < 31 else np.int64
         overlaps: list[IntArray] = [np.empty(0, dtype)]
         for chunk, footprints in self.project_chunks(exposure_index, detector):
-            if face in footprints.quads:
-                images, patches = rasterize_quads(footprints.quads[face], self.plan.patch_order, cell, order)
-                patches -= cell << patch_bits
-                overlaps.append(((patches << image_bits) | (images + chunk.start)).astype(dtype))
+            images, patches = footprints.find_overlaps(self.plan.patch_order, cell, order)
+            patches -= cell << patch_bits
+            overlaps.append(((patches << image_bits) | (images + chunk.start)).astype(dtype))
         return sort_unique(np.concatenate(overlaps))

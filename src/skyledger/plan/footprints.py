@@ -12,16 +12,19 @@ import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
 from skyledger.plan import limits
-from skyledger.plan.arrays import IntArray, expand_ranges, factorize_values
+from skyledger.plan.arrays import IntArray, expand_ranges, factorize_values, sort_unique
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.healpix import encode_cells
 from skyledger.plan.projection import QuadLimitError, Quads, find_candidate_faces, project_images
+from skyledger.plan.raster import rasterize_quads
 from skyledger.plan.sphere import compute_dot_products
 
 Extent = tuple[int, ...]
 
 _NO_BOX = -1
+_CHUNK_PARTS = 24_000  # Bounds the temporary arrays.
+_CELL_BITS = 2 * MAX_PATCH_ORDER + 4
 _COORDINATE_BITS = MAX_PATCH_ORDER
 _MAX_COORDINATE = (1 << _COORDINATE_BITS) - 1
 _COLUMN_BITS = encode_cells(0, np.arange(1 << _COORDINATE_BITS), 0, _COORDINATE_BITS).astype(np.int32)
@@ -39,6 +42,8 @@ class Footprints:
         box_order: int | None = None,
     ) -> None:
         """With `box_order`, the only valid use is `group_by_extent` at that order."""
+        self._exposures, self._camera = exposures, camera
+        self._exposure_index, self._detector = exposure_index, detector
         indexes, exposure = factorize_values(exposure_index)
         axes = exposures.compute_axes(indexes).astype(np.float32)
         corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
@@ -54,6 +59,30 @@ class Footprints:
             self.quads[face] = project_images(
                 image, vectors, camera.max_edge_length, face, camera.max_aspect_ratio, box_order
             )
+
+    def find_overlaps(self, order: int, window_cell: int, window_order: int) -> tuple[IntArray, IntArray]:
+        """Return (image, cell) for each cell of `order` in `window_cell` that has the image as an input.
+
+        Pairs may repeat.
+        """
+        if (face := window_cell >> 2 * window_order) not in self.quads:
+            return np.empty(0, np.int64), np.empty(0, np.int64)
+        images, cells = rasterize_quads(self.quads[face], order, window_cell, window_order)
+        if (parts := self._camera.margin_parts) is None or not len(images):
+            return images, cells
+        part_count = parts.detector_count // self._camera.detector_count
+        part_images = np.repeat(distinct := sort_unique(images), part_count)
+        part = self._detector[part_images].astype(np.int64) * part_count
+        part += np.tile(np.arange(part_count), len(distinct))
+        exposure_index, keys = self._exposure_index[part_images], []
+        for chunk, footprints in project_in_chunks(
+            self._exposures, parts, exposure_index, part, _CHUNK_PARTS
+        ):
+            rows, part_cells = footprints.find_overlaps(order, window_cell, window_order)
+            keys.append(sort_unique(part_images[chunk][rows].astype(np.int64) << _CELL_BITS | part_cells))
+        # A part's own padding may reach beyond the image's extent, into a shard that does not read its block.
+        is_near = np.isin(images.astype(np.int64) << _CELL_BITS | cells, np.concatenate(keys))
+        return images[is_near], cells[is_near]
 
     def group_by_extent(self, order: int) -> tuple[list[Extent], IntArray]:
         """Return the distinct extents in cells of `order`, and each image's index into them."""

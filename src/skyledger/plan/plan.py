@@ -91,6 +91,7 @@ class _StoredPlan(StoredArray):
     catalog_margin_arcsec: Annotated[float, AddedIn(3)] = DEFAULT_CATALOG_MARGIN_ARCSEC
     catalog_partition_mib: Annotated[float, AddedIn(3)] = DEFAULT_CATALOG_PARTITION_MIB
     input_margin: Annotated[float, AddedIn(3)] = 0.0
+    has_rounded_margin: Annotated[bool, AddedIn(4)] = False
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -122,6 +123,7 @@ def encode_plan(plan: Plan) -> bytes:
         catalog_margin_arcsec=plan.catalog_margin_arcsec,
         catalog_partition_mib=plan.catalog_partition_mib,
         input_margin=plan.camera.margin,
+        has_rounded_margin=plan.camera.has_rounded_margin,
     )
     header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
     pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
@@ -175,6 +177,7 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
             stored.detector_numbers,
             stored.max_aspect_ratio,
             stored.input_margin,
+            stored.has_rounded_margin,
         ),
         exposures=exposures,
         shards=Shards(decompress_integers(stored.shard_cells), decompress_integers(stored.shard_orders)),

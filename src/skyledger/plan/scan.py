@@ -16,7 +16,6 @@ from skyledger.plan.estimates import UNKNOWN_BOX_KEY, BoxEstimator, unpack_box_k
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import Extent, Footprints, list_extent_cells, project_in_chunks
 from skyledger.plan.healpix import compute_cell_side, compute_cells
-from skyledger.plan.raster import rasterize_quads
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.system.process import count_cores
 from skyledger.system.process_pool import create_executor
@@ -113,8 +112,8 @@ class _Scanner:
             can_add_patch[images] = self._find_incomplete_extents(extents).take(labels)
             yield _count_extents(extents, np.bincount(labels), site_code)
         for _, footprints in project_images(can_add_patch, None):
-            for face, quads in footprints.quads.items():
-                _, patches = rasterize_quads(quads, self.patch_order, window_cell=face, window_order=0)
+            for face in footprints.quads:
+                _, patches = footprints.find_overlaps(self.patch_order, window_cell=face, window_order=0)
                 yield ScanResult(Counter(), sort_unique(patches.astype(np.int32)))  # int32 sorts faster.
 
     def _find_incomplete_extents(self, extents: Sequence[Extent]) -> BoolArray:
