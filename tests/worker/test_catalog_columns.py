@@ -1,8 +1,10 @@
 """Catalog schemas that differ between patches are unified or reported while the jobs run."""
 
 import dataclasses
+import random
 from unittest import mock
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -10,6 +12,8 @@ from msgspec.structs import replace
 from skyledger.config.pipeline import StageConfig
 from skyledger.protocol.store import FileState
 from skyledger.protocol.work import CompletionResult
+from skyledger.worker.results import LeafSummary, Results, join_values
+from skyledger.worker.schemas import convert_results
 from tests.simulation.loop import run_simulation
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK
 
@@ -64,6 +68,22 @@ def test_declared_columns_unify_order_and_types(run_patches):
 def test_catalog_that_would_conflict_fails_its_attempt(run_patches, catalog, catalog_columns, expected):
     (message,) = run_patches([catalog], catalog_columns).get_failure_messages().values()
     assert expected in message
+
+
+def test_leaf_above_the_limit_of_an_output_fails_its_attempt(run_patches, monkeypatch):
+    monkeypatch.setattr("skyledger.worker.results.MAX_OUTPUT_BYTES", 100_000)
+    site = run_patches([{"stamp": [random.Random(1).randbytes(size)]} for size in (200_000, 1)])
+    assert site.list_done_jobs(PATCH_BLOCK) == [1]
+    assert "output 'catalog': got " in site.get_failure_messages()[0]
+
+
+def test_leaf_that_its_conversion_takes_above_the_limit_fails_its_attempt(monkeypatch):
+    leaves = {0: LeafSummary(row_count=1, schema_id=1)}
+    results = Results(np.arange(1), {"catalog": join_values([b"leaf"])}, leaves=leaves)
+    monkeypatch.setattr("skyledger.worker.results.MAX_OUTPUT_BYTES", 8)
+    monkeypatch.setattr("skyledger.worker.schemas.convert_leaf", lambda leaf, _: leaf * 3)
+    converted = convert_results(mock.Mock(provenance={"patch": [7]}), results, mock.Mock(schema_id=2))
+    assert "got 12 bytes; the limit is 8" in converted.failures[0]
 
 
 def test_manifest_counts_the_rows_of_other_tables(create_site):

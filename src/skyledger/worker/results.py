@@ -166,11 +166,13 @@ class ResultConverter:
             catalog = self._cast_table(name, tables[name][row])
             self._check_leaf(catalog, catalog, patch, order)
             leaves = {name: encode_leaf(catalog, patch, order)}
+            check_value_size(len(leaves[name].contents))
             summaries = [_summarize_table(catalog, leaves[name], cone)]
             for name in self.config.tables:
                 table = self._cast_table(name, tables[name][row])
                 self._check_leaf(table, catalog, patch, order)
                 leaves[name] = encode_table_leaf(table, catalog, patch, order)
+                check_value_size(len(leaves[name].contents))
                 is_dependent = REFERENCE_COLUMN in table.schema.names
                 summaries.append(_summarize_table(table, leaves[name], None if is_dependent else cone))
         except (ValueError, pa.ArrowException) as error:
@@ -268,6 +270,10 @@ def _encode_value(value: Any) -> bytes:
         value = sink.getvalue()
     if not isinstance(value, bytes | bytearray | memoryview | pa.Buffer):
         raise ValueError(f"got {format_type_name(value)}; expected bytes or a pyarrow.Table")
-    if (size := memoryview(value).nbytes) > MAX_OUTPUT_BYTES:
-        raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
+    check_value_size(memoryview(value).nbytes)
     return bytes(value)
+
+
+def check_value_size(byte_count: int) -> None:
+    if byte_count > MAX_OUTPUT_BYTES:
+        raise ValueError(f"got {byte_count} bytes; the limit is {MAX_OUTPUT_BYTES}")

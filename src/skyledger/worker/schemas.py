@@ -16,7 +16,7 @@ from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.work import Completion
 from skyledger.worker.failures import OutputError
 from skyledger.worker.leases import LeaseState
-from skyledger.worker.results import ByteColumn, LeafSummary, Results, join_values
+from skyledger.worker.results import ByteColumn, LeafSummary, Results, check_value_size, join_values
 
 
 def declare_schemas(completion: Completion, parts: Sequence[Results], *, with_candidate: bool) -> Completion:
@@ -39,7 +39,8 @@ def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema |
                 results.leaves[row] = results.leaves[row]._replace(declared_schema_id=0)
                 extract_schema(leaves[row], results.leaves[row].schema_id)
             elif schema_id != schema.schema_id:
-                leaves[row] = convert_leaf(leaves[row], schema)
+                check_value_size(len(converted := convert_leaf(leaves[row], schema)))
+                leaves[row] = converted
                 results.leaves[row] = _describe_converted_leaf(results.leaves[row], leaves[row], schema)
         except (ValueError, pa.ArrowException) as error:
             patch = lease.provenance["patch"][results.indexes[row]]
