@@ -233,6 +233,17 @@ def test_job_that_ignores_a_failed_copy_does_not_count(install_function, caplog)
     )
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("handler", ["raise", "pass", "raise skyledger.ExcludeJob('unreadable')"])
+def test_input_above_max_file_bytes_fails_the_attempt(install_function, caplog, handler):
+    body = f"""
+        try: job.inputs[0].get_path("image")
+        except OSError: {handler}"""
+    run_jobs(site := install_function(body, stage="patch", max_file_bytes=1), 1, PATCH_BLOCK)
+    assert not site.list_done_jobs(PATCH_BLOCK) and "TMPDIR" not in caplog.text
+    assert "an input exceeds max_file_bytes = 1" in site.get_failure_messages()[0]
+
+
 @pytest.mark.parametrize("is_drained", [True, False])
 def test_sigterm_uses_an_attempt_unless_the_worker_gets_one_too(install_function, tmp_path, is_drained):
     async def signal_job():
@@ -335,9 +346,25 @@ def test_value_is_read_before_a_later_library_replaces_it(install_function, tmp_
     assert_jobs_succeed(install_function("assert GAIN == 1", imports=f"{statement}\nimport lens_plugin"), 1)
 
 
-def test_process_group_of_a_job_is_killed_with_its_supervisor(install_function, tmp_path):
-    script = f"sleep 60 & echo $! >> {tmp_path}/pids; sleep 0.2; kill -9 $PPID; wait"
+def assert_program_is_killed_with_its_supervisor(install_function, tmp_path, wrapper, delay_s):
+    script = f"{wrapper} sleep 60 & echo $! >> {tmp_path}/pids; sleep {delay_s}; kill -9 $PPID; wait"
     run_jobs(install_function("pass", **build_command_keys(script)), 1)
     for pid in map(int, (tmp_path / "pids").read_text().split()):
         with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid)) as process:
             assert select.select([process], [], [], 10)[0], f"process {pid} still runs"
+
+
+def test_process_group_of_a_job_is_killed_with_its_supervisor(install_function, tmp_path):
+    assert_program_is_killed_with_its_supervisor(install_function, tmp_path, "", 0.2)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("wrapper", ["timeout 100", "setsid"])
+def test_other_process_groups_of_a_job_are_killed_with_its_supervisor(install_function, tmp_path, wrapper):
+    assert_program_is_killed_with_its_supervisor(install_function, tmp_path, wrapper, 3)
+
+
+@pytest.mark.slow
+def test_job_survives_the_end_of_its_other_process_groups(install_function):
+    script = "for step in 1 2 3 4 5; do timeout 9 sleep 0.1 & setsid -w sleep 0.2; wait $!; done"
+    assert_jobs_succeed(install_function("pass", **build_command_keys(script)), 2)

@@ -34,6 +34,7 @@ class InputCopies:
 
     def __init__(self, directory: str = "") -> None:
         self.error: OSError | None = None  # The reason why a file could not be created.
+        self.failed_bytes = 0  # The size of that file.
         self._paths: dict[tuple[InputColumn, int], Path] = {}
         # It is named before its first use, so that the processes of a job's pool share it.
         # A job may write further files beside those of `get_path`.
@@ -59,7 +60,7 @@ class InputCopies:
                     os.close(descriptor)
                     self.create_file(column, image, Path(path))
         except OSError as error:
-            self.error = error
+            self.error, self.failed_bytes = error, column.sizes.item(image)
             raise
         return self._paths[column, image]
 

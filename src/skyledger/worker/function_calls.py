@@ -1,6 +1,7 @@
 """Calls a stage's function in this process, in each of its five forms."""
 
 import asyncio
+import errno
 import pickle
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -154,8 +155,17 @@ class FunctionCall(SlotCall):
     def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
         """A job that could not get an input does not count, even if it caught the error."""
         if isinstance(batch := self.group.batch, PatchBatch):
-            for index in results.indexes.tolist():
-                if error := batch.inputs[index].copies.error:
+            max_file_bytes = self._stage.config.max_file_bytes
+            for row, index in enumerate(results.indexes.tolist()):
+                copies = batch.inputs[index].copies
+                if (
+                    (error := copies.error)
+                    and error.errno == errno.EFBIG
+                    and copies.failed_bytes > max_file_bytes
+                ):
+                    results.exclusions.pop(row, None)
+                    results.add_error(row, f"get_path: an input exceeds max_file_bytes = {max_file_bytes}")
+                elif error:
                     raise InfrastructureError(f"cannot copy an input under TMPDIR: {error.strerror}")
         super()._emit_results(rows, results)
 

@@ -11,8 +11,8 @@
 
 import contextlib
 import ctypes
-import fcntl
 import json
+import math
 import mmap
 import os
 import resource
@@ -29,6 +29,7 @@ from typing import NamedTuple
 
 from skyledger.system.file_versions import FileSnapshot
 from skyledger.system.procfs import maximize_oom_score
+from skyledger.worker.processes.group_guard import GroupGuard
 from skyledger.worker.processes.group_signals import GroupObserver
 from skyledger.worker.processes.memory import do_descendants_exceed
 from skyledger.worker.processes.writers import find_open_output
@@ -142,11 +143,11 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
                 return
         launch = Launch(*json.loads(line))
         pid = fork_process(partial(run_program, launch))
-        _kill_group_on_exit(pid)
+        guard = GroupGuard(pid)
         for descriptor in descriptors[4:]:  # The worker then sees them close when the program exits.
             os.close(descriptor)
         try:
-            outcome = _wait_for_exit(pid, launch.max_memory_bytes, connection)
+            outcome = _wait_for_exit(pid, launch.max_memory_bytes, connection, guard)
             if outcome and outcome.code == 0 and launch.output_names:
                 outcome = outcome._replace(unfinished_output=_finish_writers(launch.output_names, connection))
         finally:
@@ -154,17 +155,6 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
             _kill_descendants()
         send_message(outcome and outcome._replace(was_signalled=SignalFlag.is_set()))
         connection.recv(1)
-
-
-def _kill_group_on_exit(group: int) -> None:
-    """Have the kernel kill the process `group` when this process ends, even by SIGKILL.
-
-    The end of the pipe that closes first makes the other end send its I/O signal.
-    """
-    for descriptor in os.pipe():
-        fcntl.fcntl(descriptor, fcntl.F_SETOWN, -group)
-        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
 def _prepare_process(launch: Launch) -> None:
@@ -183,9 +173,10 @@ def _prepare_process(launch: Launch) -> None:
     os.environ.update(launch.environment, TMPDIR=tempfile.tempdir, PWD=os.getcwd())
 
 
-def _wait_for_exit(pid: int, max_memory_bytes: int, connection: socket.socket) -> Exit | None:
+def _wait_for_exit(
+    pid: int, max_memory_bytes: int, connection: socket.socket, guard: GroupGuard
+) -> Exit | None:
     """Return None if the socket closes first."""
-    interval_s = MEMORY_CHECK_INTERVAL_S if max_memory_bytes else None
     signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK)
     signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
     while True:
@@ -194,6 +185,7 @@ def _wait_for_exit(pid: int, max_memory_bytes: int, connection: socket.socket) -
             return Exit(os.waitstatus_to_exitcode(status), usage.ru_maxrss >> 10)
         if max_memory_bytes and do_descendants_exceed(os.getpid(), max_memory_bytes, GroupObserver.get_pid()):
             return Exit(-signal.SIGKILL, has_exceeded_memory=True)
+        interval_s = min(guard.update_groups(), MEMORY_CHECK_INTERVAL_S if max_memory_bytes else math.inf)
         readable, _, _ = select.select(
             [connection.fileno(), signal_reader], [], [], 0 if exited_pid else interval_s
         )
