@@ -15,6 +15,7 @@ Found by independent testers (models) of workers and of the fleet.
 The connection now reports the peer's close itself (`tests/net/test_disconnection.py`). An eviction by the front end, the close of an earlier connection,
 and that of a worker that is already late do not count. It costs one callback for each connection, and no message.
 
-**Partly fixed: a killed supervisor leaves programs running** (`tests/known_bugs/known/h14_killed_supervisor_leaves_processes.py`). No process remains to kill them, so the supervisor now holds a pipe
+**Partly fixed: a killed supervisor leaves programs running**. No process remains to kill them, so the supervisor now holds a pipe
 whose closing makes the kernel send SIGKILL to the job's process group (`tests/worker/test_isolation.py`). It costs two descriptors.
-A program in another group still survives; reaching it needs a cgroup or a PID namespace, which a worker may lack the rights to create.
+The supervisor also scans its descendants for other groups, as from `timeout` or `setsid`, and holds a pipe for each. The interval grows from 10 ms to 1 s.
+A group that starts after the last scan still survives (`tests/known_bugs/test_process_groups.py`); reaching it needs a cgroup or a PID namespace, which a worker may lack the rights to create.
