@@ -12,11 +12,13 @@ from skyledger.client.jobs import ExclusionCounts, JobsClient
 from skyledger.client.outputs import find_output
 from skyledger.client.supersession import commit_submission, save_done_work
 from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.control import COMMIT_ACTION, Cancel, Pause, Prune, Resume
+from skyledger.protocol.control import COMMIT_ACTION, Cancel, Pause, PrepareSupersession, Prune, Resume
 from skyledger.protocol.operator import PUBLISH_RELEASE, SUBMIT_CAMPAIGN
 from skyledger.protocol.sites import CONFIRM_FILES
+from skyledger.raft.core import RaftCore
 from skyledger.release.candidate import load_release_root
 from skyledger.release.publish import check_release, publish_release
 from skyledger.release.waiting import publish_when_complete
@@ -181,6 +183,43 @@ async def test_silent_site_refuses_a_supersession_before_its_pause(cluster):
         async with save_done_work(client, CAMPAIGN, None, print):
             pytest.fail("the loss was not confirmed")
     assert (await client.get_records(CAMPAIGN)).actions == actions
+
+
+@pytest.mark.slow
+@simulate_cluster(policy=NO_FENCING, pipeline={"job_seconds": 500.0})
+async def test_site_that_answers_without_receiving_the_pause_counts_as_silent(cluster):
+    def drop_ledger_messages(core, message):
+        is_ledger = len(core.state.peers) == len(cluster.list_hosts(role=Role.REGISTRY)) - 1
+        if not (is_ledger and NORTHMOOR in message.sender + message.target):
+            handle_message(core, message)
+
+    client, handle_message = cluster.operators[LYRA], RaftCore.handle_message
+    await cluster.submit_campaign()
+    await asyncio.sleep(3)
+    with mock.patch.object(RaftCore, "handle_message", drop_ledger_messages):
+        for _ in range(2):  # The second refusal precedes the pause.
+            with pytest.raises(InputError, match="northmoor is silent"):
+                async with save_done_work(client, CAMPAIGN, None, print):
+                    pytest.fail("the loss was not confirmed")
+        assert not (await client.get_status()).sites[NORTHMOOR].stale
+    actions = [record.action for record in (await client.get_records(CAMPAIGN)).actions]
+    assert actions.count(PrepareSupersession()) == 1
+    async with save_done_work(client, CAMPAIGN, None, print) as bound:
+        assert bound.job_count == 0
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST)
+async def test_frozen_view_shows_another_sites_supersession(cluster):
+    client, plan = cluster.operators[NORTHMOOR], build_variant_plan(cluster)
+    await submit_plan(cluster, "a", plan)
+    await asyncio.sleep(1)
+    await submit_plan(cluster, "b", plan)
+    await asyncio.sleep(3)
+    cluster.isolate_site(NORTHMOOR)
+    await asyncio.sleep(5)
+    status = await client.get_status("a")
+    assert (status.stale, status.state) == (True, "superseded")
 
 
 @pytest.mark.slow

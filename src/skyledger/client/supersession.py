@@ -11,7 +11,9 @@ from skyledger.client.operator import OperatorClient
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.control import Action, LedgerEvent, Pause, PrepareSupersession, Resume
+from skyledger.protocol.monitoring import GET_SITE_REPORTS
 from skyledger.protocol.operator import Status, SubmitRequest
+from skyledger.protocol.sites import SiteReport
 from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError
 
@@ -80,6 +82,8 @@ async def _check_silent_sites(
     deadline = get_time() + SILENCE_TIMEOUT_S
     while True:
         status = await client.get_status(campaign)
+        for name, report in (await _fetch_reports(client)).items():
+            status.sites[name].stale |= report.ledger_age_s > STALE_AFTER_S + SILENCE_TIMEOUT_S
         silent_sites = (site for site in status.sites.values() if site.stale)
         job_count = sum(site.owned_job_count - site.accepted_job_count for site in silent_sites)
         if job_count <= (max_discarded_job_count or 0):
@@ -88,6 +92,10 @@ async def _check_silent_sites(
             _confirm_loss(status, max_discarded_job_count, _count_acceptable_jobs(status))
             return status
         await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def _fetch_reports(client: OperatorClient) -> dict[str, SiteReport]:
+    return {site: aged.report for site, aged in (await client.call_leader(GET_SITE_REPORTS, None)).items()}
 
 
 def _has_operator_pause(actions: list[Action | LedgerEvent]) -> bool:
@@ -100,24 +108,36 @@ def _count_resumes_before_preparation(actions: list[Action | LedgerEvent]) -> in
 
 
 async def _wait_for_acceptance(client: OperatorClient, campaign: str) -> Status:
-    """Every live site must report that the counts have stayed constant for STALE_AFTER_S."""
+    """Every live site must have the pause, and report counts that have stayed constant for STALE_AFTER_S.
+
+    A site that answers but does not get the pause is returned as stale, because it continues its jobs.
+    """
+    await client.get_status(campaign)  # This renews the site's own report, which then covers the pause.
+    pause_sequence = (await _fetch_reports(client))[client.site].ledger_sequence
     counts, byte_count = None, None
     changed_at = copied_at = get_time()
     while True:
+        reports = await _fetch_reports(client)
+        unpaused_sites = [site for site in reports if reports[site].ledger_sequence < pause_sequence]
         status = await client.get_status(campaign)
         if status.state == "running":
             raise InputError(
                 f"another command resumed campaign {campaign} during the submission; submit again"
             )
-        if counts != (status.done_job_count, status.accepted_job_count):
-            counts, changed_at = (status.done_job_count, status.accepted_job_count), get_time()
+        if counts != (counts := (status.done_job_count, status.accepted_job_count, len(unpaused_sites))):
+            changed_at = get_time()
         if byte_count != (byte_count := _count_copied_bytes(status)):  # One block may take many minutes.
             copied_at = get_time()
         is_stalled = get_time() - max(changed_at, copied_at) > PROGRESS_TIMEOUT_S
         reported_at = get_time() - max(
             (site.age_s for site in status.sites.values() if not site.stale), default=0
         )
-        if is_stalled or (not _count_acceptable_jobs(status) and reported_at - changed_at > STALE_AFTER_S):
+        is_pending = _count_acceptable_jobs(status) or any(
+            not status.sites[site].stale for site in unpaused_sites
+        )
+        if is_stalled or (not is_pending and reported_at - changed_at > STALE_AFTER_S):
+            for site in unpaused_sites:
+                status.sites[site].stale = True
             return status
         await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -146,7 +166,8 @@ def _confirm_loss(status: Status, max_discarded_job_count: int | None, saved_job
         f"superseding campaign {status.campaign} would discard {job_count:,} done jobs that are not accepted"
     ]
     lines += [
-        f"{site} is silent, and may have done up to {count:,} more; restore its links to keep them"
+        f"{site} is silent or has no ledger quorum, and may have done up to {count:,} more; "
+        "restore its links to keep them"
         for site, count in unreported_counts.items()
         if count
     ]

@@ -1,7 +1,7 @@
 """Freezes the global view without a ledger quorum, and logs it so that every leader serves the same (R9)."""
 
 from skyledger.ledger import view
-from skyledger.protocol.control import Cancel, Published
+from skyledger.protocol.control import Cancel, Published, Superseded
 from skyledger.protocol.operator import Status
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ViewFrozen, ViewUnfrozen
@@ -37,10 +37,10 @@ class ViewFreezer:
     def _lacks_command(self, campaign: SiteCampaign, entry: ViewFrozen) -> bool:
         """Whether `entry` predates a command that may have succeeded at this site.
 
-        A repeated cancellation or publication succeeds without a record, so another site's counts too.
+        A repeated command that closes the campaign succeeds without a record, so another site's counts too.
         """
         return any(
-            record.site == self._context.site or isinstance(record.action, Cancel | Published)
+            record.site == self._context.site or isinstance(record.action, Cancel | Published | Superseded)
             for record in campaign.ledger.actions[entry.action_count :]
         )
 
