@@ -1,9 +1,14 @@
 """What a store concludes from the contents of a site storage path."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 
 from skyledger.config.cluster import ClusterConfig, SiteConfig
 from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress
+from skyledger.store.site_generation import GenerationTracker
+from skyledger.store.site_monitor import StorageMonitor
 from skyledger.store.site_storage import GENERATION_FILE_COUNT, SiteStorage
 from skyledger.system import mounts
 from tests.store.harness import make_file
@@ -76,6 +81,18 @@ def test_generation_survives_one_damaged_file(tmp_path, fault, index):
         path.symlink_to(path)
     assert storage.find_generation_failure(7) is None
     assert storage.find_generation_failure(8)
+
+
+def test_first_generation_is_not_written_to_a_bare_mount_point(tmp_path):
+    storage = SiteStorage(StorageAddress(tmp_path.as_uri(), "cluster/lyra"), 0.0)
+    tracker = GenerationTracker(StorageMonitor("lyra-store-0", storage, list, shares_host=False), mock.Mock())
+    change = GenerationChange(0, 7)
+    tracker.apply_update(mock.Mock(storage_generation=0, admission_s=20.0, generation_change=None), 0.0)
+    with pytest.raises(FileNotFoundError, match="marker is missing"):
+        asyncio.run(tracker._write_generation(change))
+    assert not list(tmp_path.iterdir())
+    storage.create_marker("lyra-store-0", ["lyra-store-0"])
+    assert asyncio.run(tracker._write_generation(change))
 
 
 @pytest.mark.parametrize("delayed_name", ["generation-7", "generation-7.copy"])

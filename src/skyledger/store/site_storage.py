@@ -134,7 +134,10 @@ class SiteStorage(StoredFiles):
 
         The adoption names the generation, so that a copy of that marker is invalid after the next one.
         """
-        if not generation or self._has_generation(generation):
+        if not generation:  # Otherwise the first generation could be written to a bare mount point.
+            self.check_marker()
+            return None
+        if self._has_generation(generation):
             return None
         adoption = f"adopt {generation}"
         with closing(self._blobs.open_blob(self._marker_key)) as blob:
