@@ -43,3 +43,6 @@ Only a later mount distinguishes them, so any rule that refuses the first also r
 No confirmed write is lost. On real processes, the site confirmed jobs on the bare directory, the empty storage then replaced it, and the site's nodes rebooted.
 For 100 s the stores named the missing marker and wrote nothing, and the hidden directory kept its 19 files. After a copy of that tree to the storage, the campaign published and verified with no refused job.
 As in any outage of the storage, other sites may recompute unaccepted blocks after twice `fence_after_s`. The manual now has that remedy.
+
+**Fifth round.** Simulation seed 320083 unmounted the storage between the marker's creation and the first generation. Without a recorded generation a store checked nothing, so it wrote the first one to the bare mount point.
+The real storage then lacked it, and the site stopped. A store now reads the marker instead (`test_first_generation_is_not_written_to_a_bare_mount_point`).
