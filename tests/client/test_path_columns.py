@@ -22,6 +22,8 @@ READ_PATH = 'open(job.row["path"])'
     [
         ("/raw/1", READ_PATH, FUNCTION, True),
         ("night1/1.fits.fz", 'open(ROOT / job.row.get("path"))', FUNCTION, True),
+        *((name, READ_PATH, FUNCTION, True) for name in ("1.fits.xz", "1.fit.Z", "1.head", "night1/1.ccd3")),
+        *((name, READ_PATH, FUNCTION, False) for name in ("SLOAN/SDSS.g", "J.Smith", "v1.2", "2024/1.5")),
         ("s3://raw/1", "read_image(job)", FUNCTION, True),
         ("/raw/1", "read_image(**job.row)", FUNCTION, True),
         ("/raw/1", "0", 'command = ["cat", "{row.path}"]', True),

@@ -192,7 +192,7 @@ def test_digest_covers_a_list_file_that_a_script_names(installation):
 
 @pytest.mark.skipif(not os.access("/dev/shm", os.W_OK), reason="needs /dev/shm")
 def test_digest_covers_a_file_in_shared_memory(installation):
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+    with tempfile.NamedTemporaryFile(prefix="flat", suffix=".fits", dir="/dev/shm") as file:
         installation.check_coverage({"command": ["tool", file.name]}, file.name)
 
 
@@ -217,3 +217,39 @@ def test_digest_covers_a_setting_that_resembles_an_omitted_variable(
         monkeypatch.setenv(name, value)
         digests.add(installation.measure_stage(FUNCTION).digest)
     assert len(digests) == 1 + is_covered
+
+
+@pytest.mark.parametrize(
+    ("source", "name"),
+    [
+        ("from locations import BASE\nBASE / 'gain.txt'", "pipeline/gain.txt"),
+        ("from locations import BASE\nBASE / DIRECTORY / 'g.txt'\nDIRECTORY = 'data'", "pipeline/data/g.txt"),
+        ("Path(__file__).parent / 'data' / 'g.txt'", "pipeline/data/g.txt"),
+        ("Path(__file__).parent / 'data' / f'{band}.txt'", "pipeline/data/g.txt"),
+        ("Path(__file__).parent / f'flat_{band}.txt'", "pipeline/flat_g.txt"),
+        ("f'{Path(__file__).parent}/data/flat-{band}.txt'", "pipeline/data/flat-g.txt"),
+        ("os.path.join(os.path.dirname(__file__), 'data', name)", "pipeline/data/g.txt"),
+        ("os.path.join(os.path.dirname(__file__), '..', 'data', 'g.txt')", "data/g.txt"),
+        ("Path(__file__).parent.parent / 'data' / 'g.txt'", "data/g.txt"),
+        ("Path(__file__).parents[1].joinpath('data', name)", "data/g.txt"),
+    ],
+)
+def test_digest_covers_a_path_relative_to_the_code(installation, source, name):
+    installation.write_files({name: "1", "pipeline/locations.py": "BASE = Path(__file__).parent"})
+    installation.write_files(build_stage_file(source))
+    installation.check_coverage(FUNCTION, name)
+
+
+def test_digest_covers_a_directory_beside_a_shell_script(installation):
+    installation.write_files(build_wrapper_file('tool "$(dirname "$0")/data/$BAND.txt"'))
+    installation.write_files({"pipeline/data/g.txt": "1"})
+    installation.check_coverage(WRAPPER, "pipeline/data/g.txt")
+
+
+def test_digest_omits_unnamed_files_beside_the_code(installation):
+    source = "base = Path(__file__).parent\nbase / 'data' / 'g.txt', base / '..', base / name, {'catalog': 1}"
+    installation.write_files(build_stage_file(source) | {"pipeline/data/g.txt": "1"})
+    digest = installation.measure_stage(FUNCTION).digest
+    names = ["pipeline/data/r.txt", "pipeline/catalog/1.txt", "pipeline/notes.txt", "notes.txt"]
+    installation.write_files(dict.fromkeys(names, "1"))
+    assert installation.measure_stage(FUNCTION).digest == digest != ""

@@ -8,9 +8,17 @@ from skyledger.pipeline.row_access import ID_COLUMN
 from skyledger.plan.plan import Plan
 from skyledger.specs.pipeline import SYNTHETIC_MODULE
 
+_FILE_SUFFIXES = (
+    "fits?|fts|asdf|h5|hdf[45]?|sdf|img|imh|raw|xisf|uvfits|ms|nc|zarr|np[yz]",  # Images and arrays.
+    "tiff?|png|jpe?g|cr[23]|nef|arw|dng",
+    "dat|txt|e?csv|tsv|tbl|cat|ldac|vot|parq(uet)?|pq|feather|arrow|avro|db|sqlite3?",  # Tables.
+    "hdr|a?head|psf|wcs|reg|lis|list|xml|json|ya?ml|toml|pkl|pickle|bin",
+    "fz|gz|bz2|xz|zstd?|lz4?|lzma|zip|7z|tar|tgz",
+)
 _FILE_LOCATION = re.compile(
     r"(~|\.\.?|\$\{?\w+\}?)?/.|[\w+]+://"
-    r"|.*\.(fits?|fts|fz|gz|bz2|zst|asdf|h5|hdf5?|sdf|img|raw|dat|txt|e?csv|parquet|np[yz]|tiff?)(\[.*\])?$",
+    r"|\S*/[^\s/]*\w\.[a-z]\w+$"  # After a directory, any suffix that is no band's letter.
+    rf"|.*\.({'|'.join(_FILE_SUFFIXES)})(\.\w+)?(\[.*\])?\s*$",
     re.IGNORECASE,
 )
 _QUOTED_ITEM = re.compile(r"""["']([^"']*)["']""")

@@ -16,6 +16,7 @@ from skyledger.config.command import expand_placeholders
 from skyledger.config.credentials import find_named_credential
 from skyledger.pipeline.command_files import list_files
 from skyledger.pipeline.environment import references
+from skyledger.pipeline.environment.adjacent_files import find_adjacent_paths, list_joined_paths
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
 from skyledger.pipeline.environment.mounts import read_mount
@@ -38,6 +39,8 @@ _PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w.
 # Precedes a path inside a value, as in `@/list`, `-c/file` and `--flats=/a,/b`.
 _PATH_PREFIX = re.compile(r"(?:^-\w|[@=,:]|file://)(?=~?/[^/])")
 _PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
+_SCRIPT_PATH = re.compile(r"\$\{?0|BASH_SOURCE")
+_PARENT_ACCESS = re.compile(r"\.parent\b|\bdirname\b|\.parents\[(\d)")
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
 
 
@@ -115,16 +118,13 @@ class DataFinder:
     def _find_literal_paths(self) -> dict[Path, str]:
         """Return the paths in the stage's files, each with a name that is independent of their location."""
         names, directory = {}, self._directory
-        for parent, found in self._sources:
+        for _, found in self._sources:
             for path in _resolve_paths(found.words):
                 # A parent of the pipeline's directory has campaign files, and often the cluster's data.
                 if not (directory and directory.is_relative_to(path)):
                     names[path] = str(path)
-            if found.uses_own_path or found.executes_files:
-                for word in found.words | self._setting_references.words:
-                    if os.path.isfile(path := parent / word.lstrip("/")):
-                        names[path] = path.name
-        return names
+        find_paths = partial(find_adjacent_paths, self._sources, self._setting_references.words, directory)
+        return names | read_mount("a path beside the stage's code", find_paths)
 
     def _is_unchecked(self, path: Path) -> bool:
         return any(map(path.is_relative_to, self._stage.unchecked_inputs))
@@ -188,12 +188,21 @@ def _parse_text(text: str, python_path: Path | None = None) -> References:
     absolute_paths = {path for prefix, path in _PATH.findall(text) if not prefix}
     words = found.words | {word[1:] for word in found.words if word.startswith("@/")}
     found.words = {word if word in absolute_paths else word.lstrip("~/") for word in words}
-    for node in parse_nodes(python_path.read_bytes()) if python_path else ():
+    nodes = parse_nodes(python_path.read_bytes()) if python_path else ()
+    found.joined_paths = list_joined_paths(nodes)
+    found.uses_own_path |= not python_path and bool(_SCRIPT_PATH.search(text))
+    found.ancestor_count = max(map(_count_ancestors, text.splitlines()), default=0)
+    for node in nodes:
         match node:  # A word ends at a character such as "=", but the path in a string constant does not.
             case ast.Constant(str(value)) if value.startswith(("/", "~/")) and value.isprintable():
                 if (start := _PATH.match(value)) and start[2] in found.words:
                     found.words.add(value)
     return found
+
+
+def _count_ancestors(line: str) -> int:
+    """The first step from a file only reaches its own directory."""
+    return max(sum(int(index or 0) + 1 for index in _PARENT_ACCESS.findall(line)) - 1, 0)
 
 
 def _iterate_strings(value: object) -> Iterator[str]:

@@ -62,6 +62,8 @@ class References:
     computes_imports: bool = False
     changes_search_path: bool = False
     uses_own_path: bool = False
+    ancestor_count: int = 0  # The code may ascend this many levels from its own directory.
+    joined_paths: set[str] = field(default_factory=set)  # Each may follow a computed directory.
     launcher: re.Match[str] | None = None
 
 

@@ -1,0 +1,19 @@
+# A successor reused results after a file beside the code changed (3.7)
+
+**Found by** an independent tester (a model) of clients. With an imported `ROOT / "zero_point.txt"`, or `Path(__file__).parent / "data" / "x"`, all jobs were reused.
+
+**Cause.** Only a module that had `__file__` was searched, and only for single words.
+
+**Fix** (`environment/adjacent_files.py`). The words of all the stage's files are tried under each such module's directory, the parents to which it ascends, and the directories
+that other words name. A directory or name prefix that ends a joined path counts whole. Shell scripts with `$0` are searched too.
+
+**Rejected.** Counting every directory that some word names would cover outputs, such as `catalog`, and prevent reuse.
+
+**Tests.** `test_digest_covers_a_path_relative_to_the_code` and the two after it.
+
+**Cost.** Such stages get a new digest. A joined directory with over 10,000 files gives none, as an absolute one does. **Not detected:** a name without a literal directory or prefix, as in `ROOT / f"{band}.fits"`.
+
+## Relative paths in a row
+
+The same tester read that `1.fits.xz` in a row was not taken for a path, so a successor reused its job. More suffixes count now, as does any suffix after a known one or after a directory.
+Counting every suffix would rerun campaigns for bands such as `SDSS.g`. The test is `test_undeclared_path_column_reruns_the_image_stage`.

@@ -1,0 +1,91 @@
+"""Finds the files that a stage's code names relative to its own location."""
+
+import ast
+import os
+from collections.abc import Collection, Iterator
+from itertools import groupby
+from pathlib import Path
+
+from skyledger.pipeline.environment.references import References
+
+MAX_JOINED_DIRECTORIES = 3
+
+
+def find_adjacent_paths(
+    sources: Collection[tuple[Path, References]], setting_words: set[str], pipeline_directory: Path | None
+) -> dict[Path, str]:
+    """Return each path with a name that is independent of the code's location.
+
+    `sources` have the directory of their file. One may define a root that the others import.
+    """
+    names: dict[Path, str] = {}
+    roots: set[Path] = set()
+    for parent, found in sources:
+        if found.executes_files:
+            paths = (parent / word.lstrip("/") for word in found.words | setting_words)
+            names |= {path: path.name for path in filter(os.path.isfile, paths)}
+        if found.uses_own_path:
+            roots.update([parent, *parent.parents[: found.ancestor_count]])
+    words = setting_words.union(*(found.words for _, found in sources))
+    joined_paths = set[str]().union(*(found.joined_paths for _, found in sources))
+    # As in f"{root}/flats/flat-{band}.fits".
+    joined_paths |= {word.rstrip("/") for word in words if word.endswith("/")}
+    joined_paths |= {f"{word}*" for word in words if "/" in word and word.endswith(("-", "_"))}
+    for root in roots:
+        names |= {path: path.name for path in _iterate_named_files(root, words)}
+        for text in joined_paths:
+            path = Path(os.path.normpath(root / text.lstrip("/")))
+            exists = os.path.isdir(path.parent) if text.endswith("*") else os.path.exists(path)
+            # The code's directory and its parents have campaign files, and often the cluster's data.
+            has_code = any(item.is_relative_to(path) for item in (root, pipeline_directory or root))
+            if exists and not has_code:
+                names[path] = path.name
+    return names
+
+
+def _iterate_named_files(root: Path, words: set[str]) -> Iterator[Path]:
+    """One word may name a directory, and another a file in it."""
+    directories = {root}
+    for _ in range(MAX_JOINED_DIRECTORIES + 1):
+        paths = [parent / word.lstrip("/") for parent in directories for word in words if word.strip("/.")]
+        yield from filter(os.path.isfile, paths)
+        directories = set(filter(os.path.isdir, paths))
+
+
+def list_joined_paths(nodes: Collection[ast.AST]) -> set[str]:
+    """Return the literal parts of expressions such as `root / "flats" / band`.
+
+    A final asterisk stands for the rest of a formatted name.
+    """
+    paths: set[str] = set()
+    inner_joins = {node.left for node in nodes if isinstance(node, ast.BinOp) and _is_division(node.left)}
+    for node in set(nodes) - inner_joins:
+        for is_literal, texts in groupby(map(_read_component, _list_operands(node)[1:]), key=bool):
+            if is_literal:
+                prefix, asterisk, _ = "/".join(texts).partition("*")
+                paths.add(prefix if prefix.endswith("/") or not prefix else prefix + asterisk)
+    return {path for path in paths if path.strip("/") and path.isprintable()}
+
+
+def _is_division(node: ast.AST) -> bool:
+    return isinstance(node, ast.BinOp) and isinstance(node.op, ast.Div)
+
+
+def _list_operands(node: ast.AST) -> list[ast.expr]:
+    match node:
+        case ast.BinOp(left, ast.Div(), right):
+            return [*(_list_operands(left) if _is_division(left) else [left]), right]
+        case ast.Call(ast.Attribute(root, "joinpath"), arguments):
+            return [root, *arguments]
+        case ast.Call(ast.Attribute(attr=name) | ast.Name(name), arguments) if name in ("join", "Path"):
+            return arguments
+    return []
+
+
+def _read_component(node: ast.expr) -> str:
+    match node:
+        case ast.Constant(str(text)):
+            return text
+        case ast.JoinedStr([ast.Constant(str(text)), *_]):
+            return f"{text}*"
+    return ""
