@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from skyledger.deploy.pilots import PilotPool
 from skyledger.deploy.slurm import Pilot, PilotSettings, SlurmQueue
 from skyledger.system.errors import InputError
 from skyledger.system.limits import detect_time_limit
@@ -76,3 +77,19 @@ def test_time_limit_is_the_lower_of_the_option_and_the_allocation(remaining_s, l
 def test_option_that_breaks_the_pilot_count_is_refused(tmp_path, option):
     with pytest.raises(InputError, match=option):
         create_queue(tmp_path, option)
+
+
+def test_restarted_command_replaces_a_pilot_that_an_earlier_one_drains(tmp_path, monkeypatch):
+    def reconcile_queue(pilot_count, listing):
+        for name, output in {"sbatch": "8", "squeue": listing, "scancel": ""}.items():
+            (tmp_path / name).write_text(f'#!/bin/sh\necho "{output}"\n')
+            (tmp_path / name).chmod(0o755)
+        status = PilotPool(create_queue(tmp_path), pilot_count, drain_s=600).reconcile_queue(0)
+        return status.running, status.draining, status.pending
+
+    monkeypatch.setenv("PATH", str(tmp_path))
+    listing = "7 RUNNING 5:00 55:00 None"
+    assert reconcile_queue(0, listing) == ([], [7], [])
+    assert reconcile_queue(1, listing) == ([], [7], [8])
+    assert reconcile_queue(0, "") == ([], [], [])
+    assert reconcile_queue(1, listing) == ([7], [], [])  # Slurm has reused the job id.

@@ -134,7 +134,7 @@ class PilotPool:
 
     def _is_draining(self, pilot: Pilot) -> bool:
         is_near_limit = pilot.state == "RUNNING" and pilot.remaining_s <= self._drain_s + MAX_SIGNAL_ADVANCE_S
-        return is_near_limit or pilot.job_id in self._stopped_runs
+        return is_near_limit or pilot.is_stopped or pilot.job_id in self._stopped_runs
 
 
 def _is_held(pilot: Pilot) -> bool:

@@ -7,8 +7,10 @@ import re
 import shlex
 import subprocess
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
+from urllib.parse import quote
 
 from skyledger.deploy.processes import SKYLEDGER_COMMAND
 from skyledger.protocol.resources import convert_to_mib
@@ -62,6 +64,7 @@ class Pilot:
     elapsed_s: float
     remaining_s: float
     reason: str = ""  # Why the pilot is pending, in squeue's terms.
+    is_stopped: bool = False  # This command or an earlier one has told it to drain.
 
 
 class SlurmQueue:
@@ -71,6 +74,9 @@ class SlurmQueue:
             raise InputError(f"the sbatch option {option} is not supported: each sbatch must queue one pilot")
         slurm_cluster = _find_slurm_cluster(settings.sbatch_options)
         self._cluster_options = [f"--clusters={slurm_cluster}"] if slurm_cluster else []
+        # squeue does not show that a pilot was signalled, so a file with its job id records that.
+        queue_name = quote(f"{settings.job_name}@{slurm_cluster or ''}", safe="@")
+        self._marker_directory = settings.log_directory / f".draining-{queue_name}"
 
     def list_pilots(self) -> list[Pilot]:
         """Include the pilots that ended in the last minutes, which Slurm remembers without accounting."""
@@ -85,7 +91,13 @@ class SlurmQueue:
         ]
         lines = _run_command(["squeue", *options]).splitlines()
         # Depending on its version, squeue prints the cluster's name despite --noheader.
-        return [_parse_pilot(line) for line in lines if line and not line.startswith("CLUSTER: ")]
+        pilots = [_parse_pilot(line) for line in lines if line and not line.startswith("CLUSTER: ")]
+        marker_names: set[str] = set()
+        with suppress(OSError):  # Without markers, a draining pilot is replaced only when it ends.
+            marker_names = set(os.listdir(self._marker_directory))
+            for name in marker_names - {str(pilot.job_id) for pilot in pilots}:
+                (self._marker_directory / name).unlink()
+        return [replace(pilot, is_stopped=str(pilot.job_id) in marker_names) for pilot in pilots]
 
     def submit_pilot(self) -> int:
         settings = self._settings
@@ -106,6 +118,9 @@ class SlurmQueue:
         """Drain a running pilot, and cancel any other."""
         options = ["--batch", "--signal=TERM"] if pilot.state == "RUNNING" else []
         _run_command(["scancel", *self._cluster_options, *options, str(pilot.job_id)])
+        with suppress(OSError):
+            self._marker_directory.mkdir(exist_ok=True)
+            (self._marker_directory / str(pilot.job_id)).touch()
 
 
 def _find_slurm_cluster(sbatch_options: Sequence[str]) -> str | None:
