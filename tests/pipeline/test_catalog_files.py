@@ -122,3 +122,32 @@ def test_equinox_column_is_checked_unless_the_positions_name_theirs(tmp_path):
     path.write_text("ra,dec,equinox\n1,2,1950\n")
     with pytest.raises(ValueError, match="equinox 1950"):
         read_catalog(path)
+
+
+@pytest.mark.parametrize(
+    ("ra", "types", "expected"),
+    [
+        ("1.5", {}, ["101,102", "7,10"]),
+        ("1,5", {}, [101.102, 7.1]),
+        ("1.5", {"visits": pa.float64()}, [101.102, 7.1]),
+    ],
+)
+def test_comma_is_no_decimal_mark_beside_positions_with_points(tmp_path, ra, types, expected):
+    (path := tmp_path / "catalog").write_text(f"ra\tdec\tvisits\n{ra}\t2\t101,102\n{ra}\t2\t7,10\n")
+    assert read_catalog(path, types)["visits"].to_pylist() == expected
+
+
+def read_integers(directory, texts):
+    (path := directory / "catalog").write_text("ra,dec,count\n" + "".join(f"1,2,{text}\n" for text in texts))
+    return read_catalog(path, {"count": pa.int64()})["count"].to_pylist()
+
+
+def test_declared_integer_accepts_zero_decimals(tmp_path):
+    texts = ["3.0", "", "-1.200000000000000000e+01", "-0.0", str(2**53 + 1)]
+    assert read_integers(tmp_path, texts) == [3, None, -12, 0, 2**53 + 1]
+
+
+@pytest.mark.parametrize("text", ["3.5", "3.00000000000000000001", "1.23e+15", f"{2**53}.0"])
+def test_declared_integer_refuses_a_fraction_or_rounded_value(tmp_path, text):
+    with pytest.raises(ValueError, match="column 'count'"):
+        read_integers(tmp_path, [text])

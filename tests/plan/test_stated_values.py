@@ -131,3 +131,28 @@ def test_columns_that_state_no_other_frame_are_accepted(load_table, contents):
 def test_sodium_band_is_no_missing_value(load_table):
     survey = load_table("id,ra,dec,band\n1,10,20,Na\n2,10,20,NA\n3,10,20,g\n")
     assert survey.exposures.band_names == ("", "Na", "g")
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "expected"),
+    [
+        ("RA (d:m:s)", "010:30:00", 10.5),
+        ("RA [ddd mm ss.s]", "110 30 00.0", 110.5),
+        ("RA (deg:min:sec)", "10:30:00", 10.5),
+        ("ra_dms", "10:30:00", 10.5),
+        ("raDMS", "10:30:00", 10.5),
+        ("RA (d:m:s)", "10h30m00s", 157.5),
+        ("RA (h:m:s)", "10:30:00", 157.5),
+    ],
+)
+def test_sexagesimal_format_in_a_name_is_applied(load_table, name, value, expected):
+    exposures = load_table(f"id,{name},dec\n1,{value},+20:00:00\n", ra=name).exposures
+    assert convert_to_degrees(exposures.ra) == pytest.approx([expected])
+
+
+@pytest.mark.parametrize(
+    ("ra", "expected"), [("150.5", "7,10"), ("10:02:00.5", "7,10"), ("150,5", 7.1), ("10:02:00,5", 7.1)]
+)
+def test_comma_is_a_decimal_mark_only_if_the_positions_have_no_point(load_table, ra, expected):
+    survey = load_table(f"id\tra\tdec\tvisits\n1\t{ra}\t20\t7,10\n")
+    assert survey.rows.get_row(0, 0)["visits"] == expected

@@ -4,6 +4,7 @@ import re
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
+from decimal import Decimal
 from pathlib import Path
 
 import pyarrow as pa
@@ -26,6 +27,7 @@ _REQUEST = Request(
     allow_short_rows=False,  # In a program's output, a short row means truncation.
 )
 _GROUPED_NUMBER = r"^-?\d{1,3}([,.'\pZ]\d{3})*(\.\d+)?$"
+_DECIMAL_NUMBER = re.compile(r"-?[0-9]+\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?")
 _INTEGER_TYPES = (pa.int64(), pa.uint64())
 _OTHER_TYPES = (
     pa.float64(),
@@ -75,8 +77,15 @@ def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: s
         return pa.chunked_array([pa.nulls(len(texts), declared_type)])
     if not pc.all(pc.string_is_ascii(texts)).as_py():
         texts = pc.replace_substring(texts, "\N{MINUS SIGN}", "-")
-    texts = pc.ascii_ltrim(texts if delimiter == "," else pc.replace_substring(texts, ",", "."), "+")
+    is_declared_float = declared_type is not None and pa.types.is_floating(declared_type)
+    if column.allows_decimal_comma or (is_declared_float and delimiter != ","):
+        texts = pc.replace_substring(texts, ",", ".")
+    texts = pc.ascii_ltrim(texts, "+")
     if declared_type is not None:
+        if pa.types.is_integer(declared_type) and pc.any(pc.match_substring(texts, ".")).as_py():
+            texts = pa.chunked_array(
+                [[_remove_zero_decimals(column.name, text) for text in texts.to_pylist()]]
+            )
         return cast_column(column.name, texts, declared_type)
     is_integer = pc.all(pc.ascii_is_decimal(pc.ascii_ltrim(texts, "-"))).as_py()
     if (
@@ -98,6 +107,15 @@ def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: s
     if pc.all(pc.match_substring_regex(texts, _GROUPED_NUMBER)).as_py():
         raise ValueError(f"catalog column {column.name!r} has digit grouping; write plain numbers")
     return original
+
+
+def _remove_zero_decimals(name: str, text: str | None) -> str | None:
+    """pandas writes an integer column with a null as 3.0, and `numpy.savetxt` as 3.000e+00."""
+    if text is None or not _DECIMAL_NUMBER.fullmatch(text) or (number := Decimal(text)) != int(number):
+        return text
+    if abs(number) >= 1 << 53 or int(number.as_tuple().exponent) > 0:
+        raise ValueError(f"catalog column {name!r} has {text}, which may have been rounded; write integers")
+    return str(int(number))
 
 
 def _check_exact_integers(name: str, large_numbers: pa.ChunkedArray) -> None:

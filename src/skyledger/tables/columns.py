@@ -101,6 +101,7 @@ class Column:
     declared_unit: str = ""
     ucd: str = ""
     description: str = ""
+    allows_decimal_comma: bool = False  # Otherwise a text such as 7,10 may be a list.
 
     @cached_property
     def values(self) -> Sequence[Any]:

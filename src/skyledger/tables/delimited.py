@@ -4,6 +4,7 @@ import csv
 import itertools
 import re
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -31,9 +32,11 @@ def read_delimited_text(path: Path, request: Request) -> Table:
             table = _RowReader(header, request).read_table(
                 path, itertools.islice(file, header.line_number, None)
             )
-    if header.delimiter != "," and all(map(path.read_bytes().__contains__, b".,")):
-        check_decimal_marks(table.columns, request)
-    return table
+    if header.delimiter == "," or b"," not in (contents := path.read_bytes()):
+        return table
+    if b"." in contents and not check_decimal_marks(table.columns, request):
+        return table
+    return replace(table, columns=[replace(column, allows_decimal_comma=True) for column in table.columns])
 
 
 def _read_plain_rows(path: Path, header: Header, request: Request) -> Table | None:

@@ -22,6 +22,10 @@ _SEXAGESIMAL = re.compile(
     r"([+-]?)(\d{1,3})([:hd° ])\s*([0-5]?\d)(?:[:m' ]\s*([0-5]?\d(?:[.,]\d*)?|60(?:[.,]0*)?))?[ms'\"]?",
     re.IGNORECASE,
 )
+# As in "RA (d:m:s)", "RA [ddd mm ss.s]" and "ra_dms".
+_DEGREE_FORMAT = re.compile(
+    r"(?:(?<![a-z])|(?<=ra))(?:d+|deg)[: _]?(?:m+|min)(?:[: _]?s+|:sec)?(?![a-z])", re.IGNORECASE
+)
 _INTEGER = re.compile(r"([+-]?\d{1,19})(?:[.,]00?)?")
 _DECIMAL_NUMBER = re.compile(r"[+-]?\d{1,19}([.,]\d{3,}(?:[eE]\+[01]?\d)?)?")
 _FLOAT32_NAMES = ("float32", ">f4", "float")  # In numpy and in Arrow.
@@ -61,7 +65,8 @@ def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[n
     degrees = _parse_numbers(column) * scale
     if (np.abs(degrees) <= _ANGLE_LIMITS[key]).all():
         return degrees
-    parse_value = partial(_parse_angle, key, scale, DEGREES_PER_UNIT.get(column.unit) == 1)
+    has_degree_format = bool(_DEGREE_FORMAT.search(column.declared_unit or column.name))
+    parse_value = partial(_parse_angle, key, scale, DEGREES_PER_UNIT.get(column.unit) == 1, has_degree_format)
     return np.array(table.parse_column(column, parse_value))
 
 
@@ -72,11 +77,13 @@ def _parse_numbers(column: Column) -> NDArray[np.float64]:
     return np.array([math.nan])
 
 
-def _parse_angle(key: str, degrees_per_unit: float, states_degrees: bool, value: Any) -> float:
+def _parse_angle(
+    key: str, degrees_per_unit: float, states_degrees: bool, has_degree_format: bool, value: Any
+) -> float:
     if isinstance(value, str) and (match := _SEXAGESIMAL.fullmatch(value)):
         sign, whole, separator, minutes, seconds = match.groups()
         degrees = int(whole) + int(minutes) / 60 + parse_number(seconds or 0) / 3600
-        if key == "ra" and separator not in "dD°":
+        if key == "ra" and separator not in ("dD°: " if has_degree_format else "dD°"):
             if states_degrees and separator not in "hH":
                 raise ValueError("would be hours, but the column states degrees; correct the unit")
             degrees *= 15
@@ -169,7 +176,7 @@ def convert_to_scalars(table: Table, column: Column) -> Sequence[Any]:
     texts = [clean_value(value) for value in column.values]
     if all(_PLAIN_INTEGER.fullmatch(text) and _is_storable(text) for text in texts if text):
         return [text and int(text) for text in texts]
-    if table.delimiter != ",":
+    if column.allows_decimal_comma:
         texts = [text and text.replace(",", ".") for text in texts]
     texts = [None if text and _INFINITY.fullmatch(text) else text for text in texts]
     if any(texts) and all(_PLAIN_NUMBER.fullmatch(text) and _is_storable(text) for text in texts if text):
