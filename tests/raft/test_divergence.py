@@ -3,7 +3,7 @@
 import pytest
 
 from skyledger.raft.errors import InvariantError
-from tests.raft.cluster import SafetyChecker, ScriptedCluster
+from tests.raft.cluster import GROUP, SafetyChecker, ScriptedCluster
 
 
 class UncheckedCluster(ScriptedCluster):
@@ -77,3 +77,48 @@ def test_directory_of_a_copy_cannot_win_an_election_and_rejoins_once_it_is_empti
     cluster.run_ticks(100)
     assert all(node.is_voter for node in cluster.nodes)
     assert cluster.read_committed_entries(2)[: len(expected)] == expected
+
+
+def restore_site_beside_lagging_site(*, is_marked):
+    """Return a cluster whose nodes 3 to 5 are down, and the entries that only they still have."""
+    cluster = UncheckedCluster("3x3")
+    cluster.run_term(0, range(6))
+    expected = cluster.read_committed_entries(0)
+    for number in range(3):
+        cluster.roll_back_node(number)
+        if is_marked:
+            cluster.nodes[number].disk.remove_file(f"{GROUP}/initialized")
+            cluster.nodes[number].start_process()  # It fsyncs the removal.
+    for number in cluster.numbers:
+        cluster.reboot_node(number)
+    for number in range(3, 6):
+        cluster.nodes[number].is_running = False
+    cluster.run_ticks(100)
+    return cluster, expected
+
+
+def test_site_that_is_marked_as_restored_waits_for_both_other_sites():
+    cluster, expected = restore_site_beside_lagging_site(is_marked=True)
+    assert not any(node.core.leader for node in cluster.nodes)
+    for number in range(3, 6):
+        cluster.reboot_node(number)
+    cluster.run_ticks(100)
+    assert all(node.is_voter for node in cluster.nodes)
+    assert cluster.read_committed_entries(0)[: len(expected)] == expected
+
+
+def test_diverged_nodes_are_listed_until_they_rejoin():
+    def list_diverged_nodes():
+        return {peer for node in cluster.nodes if node.is_running for peer in node.core.list_diverged_nodes()}
+
+    cluster, _ = restore_site_beside_lagging_site(is_marked=False)
+    for number in range(3, 6):
+        cluster.reboot_node(number)
+    cluster.run_ticks(100)
+    assert list_diverged_nodes() == {"3", "4", "5"}
+    leader = next(node for node in cluster.nodes if node.core.leader)
+    for number in range(3, 6):
+        cluster.wipe_node(number)
+    for _ in range(3):  # The followers hear only the leader.
+        cluster.run_replication(leader.number, cluster.numbers)
+    assert not list_diverged_nodes()

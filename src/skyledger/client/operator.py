@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from skyledger.client.quorums import find_quorum_problems
+from skyledger.client.quorums import find_divergence_problems, find_quorum_problems
 from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.config.redaction import redact_job_text
@@ -308,7 +308,13 @@ class OperatorClient:
     async def _describe_awaited_nodes(self, replies: dict[str, NodeStatus | None]) -> list[str]:
         statuses = [status for status in replies.values() if status]
         if not statuses:
-            return [await self._explain_silence(list(replies))]
+            other_sites = (site for site in self.cluster.sites if site != self.site)
+            cause, polls = await asyncio.gather(
+                self._explain_silence(list(replies)),
+                asyncio.gather(*map(self.poll_registry_nodes, other_sites)),
+            )
+            problems = find_divergence_problems(status for poll in polls for status in poll.values())
+            return [cause, *map(str, problems)]
         return [problem.cause for problem in find_quorum_problems(self.site, replies)]
 
     async def _explain_silence(self, nodes: list[str]) -> str:

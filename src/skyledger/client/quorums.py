@@ -1,9 +1,22 @@
 """Why a Raft group has no quorum, according to one site's registry nodes (R12)."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from skyledger.protocol.operator import NodeStatus
 from skyledger.protocol.problems import Problem, ProblemKind
+
+
+def find_divergence_problems(statuses: Iterable[NodeStatus | None]) -> Iterator[Problem]:
+    """A diverged node exits (R12.9), so only its peers can report it."""
+    views = [view for status in statuses if status for view in (status.registry, status.ledger)]
+    # One problem per node, because each site may know other nodes, and only equal problems are merged.
+    for node in sorted({node for view in views for node in view.diverged_nodes}):
+        yield Problem(
+            ProblemKind.DIVERGED_LOG,
+            f"the log of {node} has diverged from the running nodes' log, which may lack "
+            "results or releases after a restore from a backup",
+            "keep every data directory, and see 'Restore one site' in the runbook",
+        )
 
 
 def find_quorum_problems(site: str, replies: Mapping[str, NodeStatus | None]) -> Iterator[Problem]:

@@ -148,5 +148,10 @@ class RegistryNode:
 
 def _describe_group(group: RaftGroup[Any]) -> GroupStatus:
     return GroupStatus(
-        group.leader, group.term, group.is_voter, group.list_awaited_nodes(), group.compute_follower_lags()
+        group.leader,
+        group.term,
+        group.is_voter,
+        group.list_awaited_nodes(),
+        group.compute_follower_lags(),
+        group.list_diverged_nodes(),
     )

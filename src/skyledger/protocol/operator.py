@@ -170,6 +170,7 @@ class GroupStatus(msgspec.Struct):
     is_voter: bool
     awaited_nodes: list[str]  # While there is no quorum: the nodes that do not answer.
     follower_lags: dict[str, int] = {}  # Empty unless the node leads.
+    diverged_nodes: list[str] = []  # Their committed entries differ from this node's (R12.9).
 
 
 class NodeStatus(msgspec.Struct):

@@ -21,6 +21,7 @@ class ProblemKind(enum.StrEnum):
     CERTIFICATE = enum.auto()
     CHECKPOINT = enum.auto()
     DISK = enum.auto()
+    DIVERGED_LOG = enum.auto()
     DROPPED_ROWS = enum.auto()
     ENVIRONMENTS = enum.auto()
     EXCLUSION_LIMIT = enum.auto()

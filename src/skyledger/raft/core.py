@@ -46,6 +46,7 @@ class RaftCore:
         self._election = Election(state, random)
         self._last_contacts: dict[str, tuple[float, Status]] = {}
         self._diverged_nonces: Nonces = {}  # A peer that is emptied or restored draws another.
+        self._nonces_at_divergence: dict[str, int | None] = {}  # What the log then had for each such peer.
         self._write_start_s = 0.0
         self._is_writing = False
         self._earliest_candidacy_s = 0.0
@@ -172,6 +173,17 @@ class RaftCore:
         }
         return state.membership.list_awaited_nodes(replies | {state.node: state.status})
 
+    def list_diverged_nodes(self) -> list[str]:
+        """A follower may never hear a peer that rejoins, but it gets the entry with that peer's new nonce."""
+        if not self._diverged_nonces:
+            return []
+        nonces = self.state.log.collect_nonces(self.state.commit_index)
+        return [
+            peer
+            for peer, nonce in self._diverged_nonces.items()
+            if nonces.get(peer) in (nonce, self._nonces_at_divergence[peer])
+        ]
+
     def has_own_nonce(self, committed_index: int) -> bool:
         """R12.4: an entry with this nonce was committed after the start, so it follows all earlier ones."""
         state = self.state
@@ -203,6 +215,8 @@ class RaftCore:
     def _reject_diverged_sender(self, message: Message) -> None:
         state = self.state
         self._diverged_nonces[message.sender] = message.nonce
+        nonces = state.log.collect_nonces(state.commit_index)
+        self._nonces_at_divergence[message.sender] = nonces.get(message.sender)
         if state.membership.has_quorum(dict.fromkeys(self._diverged_nonces, Status.VOTER)):
             peers = ", ".join(sorted(self._diverged_nonces))
             raise InvariantError(state.node, f"{peers} have committed other entries")

@@ -129,6 +129,10 @@ class RaftGroup(Generic[ResultT]):
         """Return the silent nodes whose absence prevents an election."""
         return self._driver.core.list_awaited_nodes()
 
+    def list_diverged_nodes(self) -> list[str]:
+        """Return the peers whose committed entries differ from this node's (R12.9)."""
+        return self._driver.core.list_diverged_nodes()
+
     def compute_follower_lags(self) -> dict[str, int]:
         """Return the committed entries that each follower has not acknowledged, if this node leads."""
         role = self._driver.core.leader

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from functools import partial
 
+from skyledger.client.quorums import find_divergence_problems
 from skyledger.config.cluster import Role
 from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS, FollowerLags, NodeStatus
@@ -69,6 +70,7 @@ class NodeHealthMonitor:
         return UNREADY_POLL_INTERVAL_S
 
     def _find_problems(self) -> Iterator[Problem]:
+        yield from find_divergence_problems(self._statuses.values())
         # A node that starts on a hung disk, or is refused, cannot report the cause itself.
         oldest = get_time() - SILENCE_TIMEOUT_S
         registries = [node for node, reported_at in self._last_report_times.items() if reported_at < oldest]
