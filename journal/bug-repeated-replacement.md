@@ -1,11 +1,15 @@
-# `replace-node` was refused at the last site
+# `replace-node` could not be repeated, broke `cluster up` and changed the file's owner
 
-Found by an independent tester (a model) of operations, at 8314353.
+**Found by** an independent tester (a model) of operations: `replace_node_cannot_be_repeated.py`, `up_fails_after_replace_node.py` and a lead.
 
-**Cause.** The probe of the old machine was relayed by name through a site that had the new address, so the replacement answered.
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Another site got `still answers`, or a higher incarnation, once the replacement ran | It was recognized only by its address, through a relay | A node reports its incarnation. The command also probes `--address`, and records an incarnation above the file's |
+| A repeated `cluster up` failed on the site's other machines | `--home-store` depends on the other machines' addresses | The comparison ignores it. The command names the edit of `workers`, since it cannot know whether they move too |
+| The cluster file got the operator's owner and group | Only the mode was copied | Both are copied, as far as the user may set them |
 
-**Fix.** A node's description has its own address. If that is the new one, the replacement is running, and the command takes its incarnation instead of the next. No cost.
+**Tests.** `tests/deploy/test_replacement.py` and `tests/deploy/test_home_stores.py`.
 
-**Failed attempt.** Comparing direct TCP connections to both addresses: the kernel of a hung old machine still accepts them.
+**Cost.** One field in the unreleased wire format, and one more probe of up to 5 s with `--address`.
 
-**Test.** `tests/deploy/test_replacement.py`.
+**Limit.** A site that repeats the command while a replacement that has run is down records a higher incarnation, as for a second replacement.

@@ -3,6 +3,7 @@
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
@@ -16,8 +17,8 @@ from skyledger.cli.common import (
 from skyledger.config.cluster import load_cluster
 from skyledger.config.hosts import split_address
 from skyledger.deploy.replacement import (
-    check_node_is_down,
     choose_incarnation,
+    find_running_replacement,
     validate_replacement,
     write_replacement,
 )
@@ -39,12 +40,17 @@ def replace_node(
     node, incarnation = cluster.nodes[name], cluster.get_incarnation(name)
     is_repeated = address is not None and split_address(address) == (node.host, node.port) and incarnation > 0
     address = address or node.address
-    host, _ = split_address(address)
+    host, port = split_address(address)
 
     async def prepare_replacement() -> int:
+        if (host, port) != (node.host, node.port):
+            async with open_operator_network(cluster, cluster_path.parent, site) as network:
+                if running_incarnation := await find_running_replacement(network, cluster, name, address):
+                    return running_incarnation
+            cluster.move_node(replace(node, host=host, port=port))
         async with open_operator_network(cluster, cluster_path.parent, site) as network:
-            is_running = await check_node_is_down(network, node, address)
-            return await choose_incarnation(network, cluster, name, is_running=is_running)
+            running_incarnation = await find_running_replacement(network, cluster, name, address)
+            return running_incarnation or await choose_incarnation(network, cluster, name)
 
     if not is_repeated:
         incarnation = run_coroutine(prepare_replacement())
@@ -56,6 +62,10 @@ def replace_node(
         "If that machine is already up, run `skyledger cluster down` there first.",
         "Run `skyledger cluster check`, which names the nodes that still have the old address.",
     ]
+    worker_hosts = {each for group in cluster.sites[node.site].workers for each in group.host_names}
+    if node.host in worker_hosts and host not in worker_hosts:
+        key = f"sites.{node.site}.workers"
+        steps.insert(0, f"If {host} also takes over the workers of {node.host}, change the host in {key}.")
     if as_json:
         replacement = {"name": name, "address": address, "incarnation": incarnation}
         print_json(replacement | {"is_changed": not is_repeated, "next_steps": steps})

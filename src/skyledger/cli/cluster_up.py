@@ -16,7 +16,7 @@ from skyledger.cli.common import (
     print_json,
 )
 from skyledger.config.cluster import load_cluster
-from skyledger.deploy.assignment import list_commands, select_hosts
+from skyledger.deploy.assignment import list_commands, remove_home_store, select_hosts
 from skyledger.deploy.control import (
     MAX_STOP_TIMEOUT_S,
     ControlRequest,
@@ -69,7 +69,8 @@ def start_machine(
         options = [f"--data-directory={data_directory}", f"--log-directory={log_directory}"]
         options += [f"--host={host}" for host in hosts]
         status = start_supervisor(cluster_path, options, log_directory / f"supervisor-{hosts[0]}.log")
-    if [each.arguments for each in status.processes] != [each.format_arguments() for each in commands]:
+    running_arguments = [remove_home_store(each.arguments) for each in status.processes]
+    if running_arguments != [remove_home_store(each.format_arguments()) for each in commands]:
         raise SkyledgerError(
             f"{cluster_path} is up on this machine with other processes or options; "
             "run `skyledger cluster down` first"

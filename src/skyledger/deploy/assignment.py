@@ -4,6 +4,7 @@ import ipaddress
 import os
 import socket
 from collections.abc import Collection, Iterator, Sequence
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -51,6 +52,11 @@ class NodeCommand(msgspec.Struct, frozen=True):
         }
         words = (str(word) for option in options.items() if option[1] is not None for word in option)
         return ["dashboard", *words] if self.dashboard else ["node", self.role.value, *words]
+
+
+def remove_home_store(arguments: Sequence[str]) -> list[str]:
+    """That option, the last, depends on other machines. A change only moves copies, and needs no restart."""
+    return list(takewhile(lambda argument: argument != "--home-store", arguments))
 
 
 def select_hosts(cluster: ClusterConfig, requested_hosts: Sequence[str]) -> list[str]:

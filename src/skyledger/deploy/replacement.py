@@ -1,7 +1,9 @@
 """Moves a node's name to a replacement machine (R12.6)."""
 
 import asyncio
+import os
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -32,24 +34,31 @@ def validate_replacement(cluster: ClusterConfig, name: str, address: str | None)
             raise InputError(f"--address: {address!r} is already used by {node.name}")
 
 
-async def check_node_is_down(network: Network, node: Node, address: str) -> bool:
-    """Catch a wrong name; safety does not depend on it. Return whether the replacement answers instead.
+async def find_running_replacement(
+    network: Network, cluster: ClusterConfig, name: str, address: str
+) -> int | None:
+    """Return the incarnation of a replacement at `address` that `cluster` lacks, or None if `name` is down.
 
-    A site that already has the new `address` may relay the call there.
+    Refusing any other answer catches a wrong name; safety does not depend on it. A site that already has
+    the new `address` may relay the call there.
     """
     try:
-        description = await network.call(node.name, DESCRIBE_NODE, None, timeout_s=PROBE_TIMEOUT_S)
-        if split_address(description.address) == split_address(address) != (node.host, node.port):
-            return True
+        description = await network.call(name, DESCRIBE_NODE, None, timeout_s=PROBE_TIMEOUT_S)
     except RpcError as error:
         if error.code == ErrorCode.UNREACHABLE:
-            return False
-    raise SkyledgerError(f"{node.name} still answers at {node.address}; stop it first")
+            return None
+    else:
+        if description.incarnation > cluster.get_incarnation(name):
+            if split_address(description.address) == split_address(address):
+                return description.incarnation
+            raise SkyledgerError(
+                f"{name} already runs as incarnation {description.incarnation}; "
+                f"stop it first, or record it with --address {description.address}"
+            )
+    raise SkyledgerError(f"{name} still answers at {cluster.nodes[name].address}; stop it first")
 
 
-async def choose_incarnation(
-    network: Network, cluster: ClusterConfig, name: str, *, is_running: bool = False
-) -> int:
+async def choose_incarnation(network: Network, cluster: ClusterConfig, name: str) -> int:
     """Ask the registry nodes too, because this copy of the file may lack an earlier replacement."""
 
     async def fetch_incarnation(peer: str) -> int:
@@ -60,14 +69,14 @@ async def choose_incarnation(
 
     peers = cluster.list_registry_nodes(cluster.sites)
     incarnations = await asyncio.gather(*(fetch_incarnation(peer) for peer in peers if peer != name))
-    incarnation = max(cluster.get_incarnation(name) + 1, max(incarnations) + (not is_running))
+    incarnation = max(cluster.get_incarnation(name), *incarnations) + 1
     if incarnation > MAX_INCARNATION:
         raise InputError(f"incarnations.{name}: {incarnation} exceeds the limit of {MAX_INCARNATION}")
     return incarnation
 
 
 def write_replacement(cluster_path: Path, node: Node, address: str, incarnation: int) -> None:
-    """Edit the cluster file atomically, and keep its comments and the other nodes' indexes."""
+    """Edit the cluster file atomically, and keep its owner, its comments and the other nodes' indexes."""
     path = cluster_path.resolve()
     document: Any = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
     if address != node.address:
@@ -77,11 +86,20 @@ def write_replacement(cluster_path: Path, node: Node, address: str, incarnation:
         # A random name cannot be that of a user's file, such as cluster.toml.new.
         with tempfile.TemporaryDirectory(dir=path.parent) as directory:
             write_file(LocalDisk(Path(directory)), path.name, tomlkit.dumps(document).encode())
-            (temporary_path := Path(directory, path.name)).chmod(path.stat().st_mode)
+            _copy_permissions(path, temporary_path := Path(directory, path.name))
             temporary_path.replace(path)
         LocalDisk(path.parent).sync_directory("")
     except OSError as error:
         raise SkyledgerError(f"cannot write {cluster_path}: {error.strerror}") from error
+
+
+def _copy_permissions(source: Path, target: Path) -> None:
+    """Only root may give a file to another user, but any member of a group may give it to that group."""
+    status = source.stat()
+    for user_id, group_id in ((-1, status.st_gid), (status.st_uid, -1)):
+        with suppress(PermissionError):
+            os.chown(target, user_id, group_id)
+    target.chmod(status.st_mode)
 
 
 def _set_address(document: Any, node: Node, address: str) -> None:

@@ -73,6 +73,7 @@ class Diagnostics:
             time=time.time(),
             problem=self._disk_failure or self._get_problem(),
             address=self._cluster.nodes[self._name].address,
+            incarnation=self._cluster.get_incarnation(self._name),
         )
 
     async def _measure_free_bytes(self) -> int | None:

@@ -51,6 +51,7 @@ class NodeDescription(msgspec.Struct, frozen=True):
     time: float  # Unix seconds
     problem: str | None
     address: str  # As its own cluster file has it.
+    incarnation: int = 0  # As that file had it at the node's start.
 
 
 class LinkMeasurement(msgspec.Struct, frozen=True):
