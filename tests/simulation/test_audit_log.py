@@ -33,3 +33,14 @@ async def test_local_pause_of_a_cut_off_site_reaches_the_ledger_once(cluster):
         assert await list_pauses(site) == [(NORTHMOOR, action, {}) for action in actions]
     audit_log = build_operations(await cluster.operators[LYRA].get_records()).audit_log
     assert [entry.action for entry in audit_log if "local" in entry.action] == actions
+
+
+@pytest.mark.slow
+@simulate_cluster(worker_count=0)
+async def test_local_pause_before_the_first_campaign_is_in_its_audit_log(cluster):
+    await asyncio.sleep(3)
+    await cluster.operators[NORTHMOOR].set_site_pause(is_paused=True)
+    await cluster.submit_campaign()
+    await asyncio.sleep(3)
+    entries = build_audit_log(await cluster.operators[LYRA].get_records(), LYRA)
+    assert [(each.site, each.action) for each in entries[1:]] == [(NORTHMOOR, "pause_local")]

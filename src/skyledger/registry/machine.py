@@ -201,6 +201,9 @@ class RegistryMachine:
         self.ledger.apply_delta(delta)
         for name, records in self.ledger.campaigns.items():
             if name not in self.campaigns:
-                self.campaigns[name] = SiteCampaign(self.site, records, SiteCampaignState())
+                state = SiteCampaignState()
+                if not self.campaigns:  # No audit log existed for these.
+                    state.site_pauses = list(self._recent_pauses)
+                self.campaigns[name] = SiteCampaign(self.site, records, state)
             for audit_record in records.actions[action_counts.get(name, 0) :]:
                 self.campaigns[name].record_action(audit_record.action)

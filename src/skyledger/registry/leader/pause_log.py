@@ -2,11 +2,15 @@
 
 from skyledger.ledger.audit_log import list_pending_pauses
 from skyledger.protocol.control import CommitAction, SitePause
+from skyledger.protocol.ledger import LedgerDelta
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 
 
 def start_pause_log(context: LeaderContext, link: LedgerLink) -> None:
+    has_campaign = bool(context.machine.campaigns)
+    pause_added = context.watch_entries(SitePause)
+
     async def record_pauses() -> float | None:
         for campaign in list(context.machine.campaigns.values()):
             for record in list_pending_pauses(
@@ -17,4 +21,11 @@ def start_pause_log(context: LeaderContext, link: LedgerLink) -> None:
                 await link.propose_command(CommitAction(campaign.name, record))
         return None
 
-    context.run_on_events(record_pauses, context.watch_entries(SitePause))
+    def observe_delta() -> None:
+        nonlocal has_campaign
+        if context.machine.campaigns and not has_campaign:  # The first campaign gets the earlier pauses.
+            has_campaign = True
+            pause_added.emit()
+
+    context.watch_entries(LedgerDelta).add_callback(observe_delta)
+    context.run_on_events(record_pauses, pause_added)
