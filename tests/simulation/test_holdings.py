@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode
-from skyledger.protocol.control import DrainSite, ResumeSite
+from skyledger.protocol.control import Cancel, DrainSite, ResumeSite
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.sites import OFFER_BLOCK
 from skyledger.protocol.storage import SEND_HEARTBEAT, Availability
@@ -327,3 +327,24 @@ async def test_drain_ignores_intermediates_that_another_site_cannot_repair(clust
         stores[0].start()
         await wait_for_status(cluster, LYRA, lambda status: "cannot repair" in str(status.problems))
         await drain_site(cluster, cluster.campaign.records[0].holders[1])
+
+
+@pytest.mark.slow
+@simulate_cluster(**SMALL_CLUSTER | {"worker_count": 0})
+async def test_lost_plan_of_a_cancelled_campaign_is_no_problem_and_prevents_no_drain(cluster):
+    def has_loss(status):
+        return "gone from every site" in str(status.problems)
+
+    await cluster.submit_campaign()
+    await asyncio.sleep(3)
+    for host in cluster.list_hosts(role=Role.STORE):
+        host.kill()
+        for file in host.disk.list_intact_files():
+            host.disk.lose_file(file)
+        host.start()
+    await wait_for_status(cluster, LYRA, has_loss)
+    await cluster.operators[LYRA].commit_action(None, Cancel(), "")
+    await asyncio.sleep(5)
+    assert not has_loss(await cluster.operators[LYRA].get_status())
+    await cluster.operators[LYRA].commit_action(None, DrainSite(LYRA), "")
+    await wait_for_status(cluster, LYRA, lambda status: status.sites[LYRA].drain == "drained")

@@ -1,15 +1,16 @@
 """R16.5: only the storage that the registry has recorded confirms a write or proves a loss."""
 
 import asyncio
+import re
 from contextlib import closing
 
 import pytest
 
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import RpcError
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileKind
-from skyledger.protocol.site_storage import CONFIRM_WRITE, FIND_FILES, LOCATE_STORAGE
-from skyledger.protocol.storage import Availability
+from skyledger.protocol.site_storage import CONFIRM_WRITE, FIND_FILES, LOCATE_STORAGE, REVIEW_GENERATION
+from skyledger.protocol.storage import SEND_HEARTBEAT, Availability
 from skyledger.store import direct
 from skyledger.store.client import StoreClient
 from skyledger.store.site_storage import SiteStorage
@@ -19,6 +20,7 @@ from tests.simulation.scripting import count_done_jobs, simulate_cluster
 from tests.simulation.settings import LYRA, WESTHAVEN
 from tests.simulation.test_site_storage_views import (
     AT_LYRA,
+    MARKER_PATH,
     STORE,
     finish_without_losses,
     wait_for_status_text,
@@ -114,3 +116,55 @@ async def test_store_without_a_witness_or_a_registry_confirms_no_write(cluster) 
     await asyncio.sleep(21)
     with pytest.raises(RpcError, match="no registry leader"):
         await network.call(STORE, CONFIRM_WRITE, [file], timeout_s=15)
+
+
+async def adopt_storage(cluster: SimulatedCluster) -> None:
+    """Write the first text that `status` prints."""
+    async with asyncio.timeout(30):
+        while not (match := re.search(r"adopt \d+", str(await cluster.operators[LYRA].get_status()))):
+            await asyncio.sleep(0.1)
+    marker = cluster.filesystems[LYRA].disk.open_file(MARKER_PATH)
+    marker.truncate(0)
+    marker.write(0, match[0].encode())
+
+
+@pytest.mark.parametrize("heartbeat_delay_s", [0.2, 8])
+def test_first_adoption_is_valid_if_a_generation_was_written_but_not_reported(heartbeat_delay_s) -> None:
+    @simulate_cluster(**AT_LYRA, worker_count=0)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        disk = cluster.filesystems[LYRA].disk
+        await asyncio.sleep(5)
+        backup = disk.copy()
+        await asyncio.sleep(10)
+        review = await cluster.wait_for_event(lambda event: event.method is REVIEW_GENERATION and event.reply)
+        cluster.fabric.refusals.append(
+            (
+                lambda event: event.method is SEND_HEARTBEAT and event.source == review.source,
+                ErrorCode.UNAVAILABLE,
+            )
+        )
+        await asyncio.sleep(0.1)
+        disk.restore(backup)
+        await asyncio.sleep(heartbeat_delay_s)
+        cluster.fabric.refusals.clear()
+        await adopt_storage(cluster)
+        await asyncio.sleep(20)
+        assert not (await cluster.operators[LYRA].get_status()).problems
+
+    run_script()
+
+
+@simulate_cluster(**AT_LYRA, pipeline=SHORT_JOBS)
+async def test_status_blames_no_store_while_an_adopted_copy_lacks_intermediates(cluster) -> None:
+    disk = cluster.filesystems[LYRA].disk
+    await asyncio.sleep(5)
+    backup = disk.copy()
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    disk.restore(backup)
+    await adopt_storage(cluster)
+    problems = set()
+    for _ in range(150):
+        await asyncio.sleep(0.2)
+        problems.update((await cluster.operators[LYRA].get_status()).problems)
+    assert "too few of its stores" not in str(problems) and "neither found nor proved lost" in str(problems)

@@ -33,6 +33,11 @@ class GenerationChange(Message, frozen=True):
     following: int
 
 
+def format_adoption(generation: int) -> str:
+    """Return the marker's text that adopts a copy without `generation`."""
+    return f"adopt {generation}"
+
+
 LOCATE_STORAGE = Method("store.locate_storage", type(None), StorageAddress, (Role.WORKER,))
 # A store that is out of service answers too, or stores that all reject each other would never recover.
 DESCRIBE_MOUNT = Method(

@@ -101,6 +101,7 @@ class StorageStatus(Message, frozen=True):
     write_failure: str | None
     versioning_failure: str | None  # Old versions of objects cannot be deleted.
     written_change: GenerationChange | None = None  # The latest that the registry may record.
+    adoptable_marker: str | None = None  # The marker's key, if this copy lacks the recorded generation.
 
     @property
     def is_writable(self) -> bool:

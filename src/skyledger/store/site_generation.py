@@ -53,6 +53,7 @@ class GenerationTracker:
         failure = self._monitor.generation_failure = await self._find_failure(self._generation)
         self.is_verified = failure is None
         if failure:
+            self.written_change = None  # It is on another copy, so its commit would void an adoption.
             raise RpcError(ErrorCode.UNAVAILABLE, failure)
 
     async def _find_failure(self, generation: int) -> str | None:
@@ -64,7 +65,7 @@ class GenerationTracker:
             change = await self._requested_changes.get()
             try:
                 if change.previous == self._generation and await self._write_generation(change):
-                    self.written_change = change
+                    self.written_change = change if self.is_verified else None
             except (OSError, RpcError) as error:  # The leader asks again.
                 logger.debug("cannot write generation %d: %s", change.following, error)
 

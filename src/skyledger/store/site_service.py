@@ -59,6 +59,7 @@ class SiteStorageService:
             self._verifier.write_failure,
             self._verifier.versioning_failure,
             self.generations.written_change,
+            self.monitor.storage.marker_key if self.monitor.generation_failure else None,
         )
 
 

@@ -15,7 +15,7 @@ from skyledger.blobs.interface import ThrottledError
 from skyledger.config.storage import parse_storage_url
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import NO_BLOCK, FileRef
-from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress
+from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress, format_adoption
 from skyledger.protocol.storage import BlockKey
 from skyledger.store.container import Container, CorruptFileError
 from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_name
@@ -75,7 +75,7 @@ class SiteStorage(StoredFiles):
         )
         self.address = address
         self.cache_lifetime_s = self._blobs.cache_lifetime_s
-        self._marker_key = f"{address.prefix}/{MARKER_NAME}"
+        self.marker_key = f"{address.prefix}/{MARKER_NAME}"
         self._files_directory = f"{address.prefix}/{FILES_DIRECTORY}"
         self._probe_directory = f"{address.prefix}/{PROBE_DIRECTORY}"
         # Hung storage must not exhaust the process's default executor, and slow writes must not delay reads.
@@ -94,9 +94,9 @@ class SiteStorage(StoredFiles):
     def check_marker(self) -> None:
         """Without the marker, this may be an empty mount point, where every file would seem lost."""
         try:
-            self._blobs.open_blob(self._marker_key).close()
+            self._blobs.open_blob(self.marker_key).close()
         except FileNotFoundError:
-            raise FileNotFoundError(errno.ENOENT, f"{self._marker_key} is missing") from None
+            raise FileNotFoundError(errno.ENOENT, f"{self.marker_key} is missing") from None
 
     def create_marker(self, store: str, witnesses: Iterable[str], *, shares_host: bool = False) -> None:
         """Refuse until a probe of one of `witnesses` is visible: the path may be local to this host.
@@ -109,7 +109,7 @@ class SiteStorage(StoredFiles):
         self.write_probe(Probe(store, 0, 0))
         if set(self._blobs.list_names(self._probe_directory)).isdisjoint(witnesses):
             raise OSError(errno.ENODEV, "no other store has written to it yet, so it may not be shared")
-        self._blobs.put_blob(self._marker_key, [MARKER_TEXT], len(MARKER_TEXT))
+        self._blobs.put_blob(self.marker_key, [MARKER_TEXT], len(MARKER_TEXT))
 
     def write_probe(self, probe: Probe) -> None:
         contents = _PROBE_VALUE.pack(probe.nonce, probe.sequence).ljust(PROBE_BYTES)
@@ -139,14 +139,13 @@ class SiteStorage(StoredFiles):
             return None
         if self._has_generation(generation):
             return None
-        adoption = f"adopt {generation}"
-        with closing(self._blobs.open_blob(self._marker_key)) as blob:
+        adoption = format_adoption(generation)
+        with closing(self._blobs.open_blob(self.marker_key)) as blob:
             if blob.read(0, MAX_MARKER_BYTES).decode("utf-8-sig", "replace").split() == adoption.split():
                 return None
         return (
             f"{self.address.url} lacks the latest generation, which the registry has recorded, so it may be "
-            f"an old copy; only if it is to replace the site's storage, write '{adoption}' to "
-            f"{self._marker_key}"
+            "an old copy"
         )
 
     def _has_generation(self, generation: int) -> bool:

@@ -40,6 +40,12 @@ _FAILURE_PROBLEMS = {
         ProblemKind.LOST_FILE, "files are gone from every site", "restore a store's directory from a backup"
     ),
 }
+# Site storage needs one copy, so with a writable store only an absent INTERMEDIATE pack degrades a block.
+_UNPROVEN_LOSS_PROBLEM = Problem(
+    ProblemKind.MISSING_COPIES,
+    "intermediate outputs are neither found nor proved lost",
+    "wait for the proof, which takes 65 s on a filesystem; then check each site's stores and storage",
+)
 
 
 class _ObservedHoldings:
@@ -142,8 +148,11 @@ class Auditor:
                 )
 
     def _describe_failed_repairs(self) -> Iterator[Problem]:
+        problems = _FAILURE_PROBLEMS
+        if self._context.machine.storage.url and self._monitor.can_store_packs():
+            problems = problems | {Availability.DEGRADED: _UNPROVEN_LOSS_PROBLEM}
         for audit in self._audits.values():
-            for availability, problem in _FAILURE_PROBLEMS.items():
+            for availability, problem in problems.items():
                 if blocks := audit.failed_blocks[availability]:
                     cause = (
                         f"{self._context.site} cannot repair its copies of {len(blocks):,} block(s) of "
@@ -192,6 +201,8 @@ class Auditor:
         changed_blocks = BitMap([record.block for record in change.blocks]) & audit.find_failed_blocks()
         if observed.release != campaign.ledger.header.release:
             observed.release = campaign.ledger.header.release
+            changed_blocks.add(DOCUMENTS_BLOCK)
+        if campaign.ledger.is_discarded and DOCUMENTS_BLOCK in audit.find_unconfirmed_blocks():
             changed_blocks.add(DOCUMENTS_BLOCK)
         self._schedule_blocks(audit, changed_blocks)
 

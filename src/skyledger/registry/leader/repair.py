@@ -113,6 +113,8 @@ class Repairer:
     async def _repair_documents(self, campaign: SiteCampaign) -> Availability:
         documents = campaign.ledger.list_documents()
         results = await self._replicator.replicate_documents(documents)
+        if campaign.ledger.is_discarded:  # No result or release depends on its plan, so a loss is final.
+            results = [Availability.HELD if each == Availability.LOST else each for each in results]
         self._lost_documents[campaign.name] = [
             file for file, result in zip(documents, results, strict=True) if result == Availability.LOST
         ]

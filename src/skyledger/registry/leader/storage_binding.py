@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.problems import Problem, ProblemKind
-from skyledger.protocol.site_storage import GenerationChange
+from skyledger.protocol.site_storage import GenerationChange, format_adoption
 from skyledger.protocol.storage import StoreHeartbeat
 from skyledger.registry.entries import GenerationWritten, StorageBound
 from skyledger.registry.leader.context import LeaderContext
@@ -68,6 +68,17 @@ class StorageBinding:
                 await self._context.commit_entry(GenerationWritten(url, change.following))
         finally:
             self._is_committing = False
+
+    def describe_adoption(self, marker_key: str) -> Iterator[Problem]:
+        """Call only while no store is writable, because a writable one advances the generation."""
+        if not self._is_committing:
+            machine = self._context.machine
+            yield Problem(
+                ProblemKind.STORAGE,
+                f"{self._context.site} waits for a current copy of {machine.storage.url}",
+                "mount that copy; only if the mounted one is to replace the site's storage, "
+                f"write '{format_adoption(machine.storage_generation)}' to {marker_key}",
+            )
 
     def _may_have_files(self) -> bool:
         machine = self._context.machine

@@ -241,6 +241,10 @@ class StoreMonitor:
                 stores_by_problem[problem].append(store)
         for problem, stores in stores_by_problem.items():
             yield Problem(problem.kind, f"{format_stores(stores)}: {problem.cause}", problem.remedy)
+        if not self.count_writable_stores():
+            statuses = (heartbeat.storage for heartbeat in self._degraded.values() if heartbeat.storage)
+            if marker_key := next(filter(None, (status.adoptable_marker for status in statuses)), None):
+                yield from self._binding.describe_adoption(marker_key)
 
     def count_refused_files(self) -> int:
         return sum(heartbeat.refused_file_count for heartbeat in self._heartbeats.values())
