@@ -203,6 +203,9 @@ class SimulatedDisk:
     def get_free_bytes(self) -> int:
         return 1 << 40 if self._free_bytes is None else self._free_bytes
 
+    def get_device_id(self) -> int:
+        return 0
+
     def allocate_bytes(self, size: int) -> int:
         """Consume up to `size` free bytes and return how many were available."""
         if self._free_bytes is not None:

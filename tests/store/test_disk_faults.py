@@ -174,7 +174,7 @@ async def test_store_without_room_for_a_failed_file_stays_unwritable(size, is_wr
     heartbeats = cluster.registries["lyra"].heartbeats
     with (
         mock.patch.object(SimulatedFile, "write", write_or_fail),
-        mock.patch.object(SimulatedDisk, "get_free_bytes", return_value=0.9 * size),
+        mock.patch.object(SimulatedDisk, "get_free_bytes", return_value=int(0.9 * size)),
     ):
         with pytest.raises(RpcError, match="No space left"):
             await cluster.put_file(size)

@@ -97,6 +97,9 @@ class _FilesystemBlobStore:
     def delete_old_versions(self, key: str) -> None:
         """A rename frees the file that it replaces."""
 
+    def get_free_bytes(self) -> int | None:
+        return self._disk.get_free_bytes()
+
     def list_names(self, directory: str) -> list[str]:
         try:
             return [name for name in self._disk.list_directory(directory) if name != DURABLE_FLAG_NAME]

@@ -43,5 +43,8 @@ class BlobStore(Protocol):
     def delete_old_versions(self, key: str) -> None:
         """Free the earlier contents of `key`, if the backend keeps them."""
 
+    def get_free_bytes(self) -> int | None:
+        """Return None if the backend reports no limit."""
+
     def list_names(self, directory: str) -> list[str]:
         """Return the sorted names of the blobs and directories in `directory`, or none if it is absent."""

@@ -130,6 +130,9 @@ class S3BlobStore:
             if version["Key"] == self._prefix + key and not (keeps_latest and version["IsLatest"]):
                 self._send_request("delete_object", Key=version["Key"], VersionId=version["VersionId"])
 
+    def get_free_bytes(self) -> int | None:
+        return None
+
     def list_names(self, directory: str) -> list[str]:
         prefix, keys = f"{self._prefix}{directory}/", []
         parameters = {"Prefix": prefix, "Delimiter": "/"}

@@ -141,6 +141,8 @@ async def run_store(
                 routes=prober.routes.copy(),
                 certificate_problems=tuple(network.expiry_tracker.list_causes()),
                 colocated_file_count=inventory.colocated_file_count,
+                free_bytes=(site_storage.monitor if site_storage else disk_monitor).free_bytes,
+                device_id=disk_monitor.device_id,
             )
 
         while True:

@@ -56,7 +56,9 @@ class SiteCampaign:
         self.progress = state.progress
         # The seals in `progress`. New ones are appended.
         self.seals = {block: item.seal for block, item in self.progress.items() if item.seal}
-        self._sealed_job_count = sum(map(self.count_sealed_jobs, self.seals))
+        self.sealed_job_counts = [0, 0]  # Of the image stage, and of the patch stage.
+        for block in self.seals:
+            self._add_sealed_jobs(block, 1)
         self._undeclared_blocks = BitMap(state.receipts)  # A superset, which each listing prunes.
         reuse, pipeline = ledger.spec.reuse, ledger.spec.pipeline
         # By stage: whether an ancestor ran it with the submitted fingerprint.
@@ -207,12 +209,15 @@ class SiteCampaign:
 
     def exceeds_unaccepted_limit(self) -> bool:
         """Count only sealed blocks, because a checkpoint can always bring their number down."""
-        return self._sealed_job_count > self.policy.max_unaccepted_jobs
+        return sum(self.sealed_job_counts) > self.policy.max_unaccepted_jobs
 
     def count_sealed_jobs(self, block: int) -> int:
         """Omit reused jobs: a successor seals them all at once, and they add no rows to the log."""
         seal = self.get_local_seal(block)
         return self.graph.job_counts[block] - seal.reused_job_count if seal else 0
+
+    def _add_sealed_jobs(self, block: int, sign: int) -> None:
+        self.sealed_job_counts[self.graph.is_patch_block(block)] += sign * self.count_sealed_jobs(block)
 
     def describe_move(self, block: int, owner: str) -> Move:
         return Move(block, self.ledger.records[block].epoch, owner)
@@ -287,10 +292,10 @@ class SiteCampaign:
     def record_seal(self, seal: Seal) -> None:
         block = seal.manifest.block
         if self.is_assigned(block, seal.manifest.epoch):
-            self._sealed_job_count -= self.count_sealed_jobs(block)
+            self._add_sealed_jobs(block, -1)
             self.progress[block].record_seal(seal)
             self.seals[block] = self.progress[block].seal or seal
-            self._sealed_job_count += self.count_sealed_jobs(block)
+            self._add_sealed_jobs(block, 1)
 
     def record_receipt(self, receipt: Receipt, *, replaces_manifest: bool = True) -> None:
         manifest = receipt.seal.manifest
@@ -337,7 +342,7 @@ class SiteCampaign:
                     if (progress := self.progress.get(reader)) and progress.done:
                         progress.has_replaced_input = True
         if record.block not in self.progress:
-            self._sealed_job_count -= self.count_sealed_jobs(record.block)
+            self._add_sealed_jobs(record.block, -1)
             self.seals.pop(record.block, None)
             self.state.schemas.remove_block(record.block)
             self.state.failures.remove_block(record.block)

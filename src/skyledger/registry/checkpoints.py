@@ -44,6 +44,7 @@ class _HandoffFailure:
 class CheckpointPlanner:
     def __init__(self, campaign: SiteCampaign, store_counts: Mapping[str, int]) -> None:
         self.campaign = campaign
+        self.low_space_sites: set[str] = set()
         self._links = {site: OutboundLink(store_count) for site, store_count in store_counts.items()}
         self._handoffs: dict[Offer, list[Handoff]] = {}  # The oldest first, and at most one for each site.
         self._seals: dict[int, Seal] = {}  # `campaign.seals`, as of the last call.
@@ -299,7 +300,7 @@ class CheckpointPlanner:
         partner = self._receipts.get(offer.seal.manifest.block) or (handoffs[-1] if handoffs else None)
         if partner and partner.site in sites:
             return partner.site
-        return min(sites, key=lambda site: self._links[site].offered_bytes)
+        return min(sites, key=lambda site: (site in self.low_space_sites, self._links[site].offered_bytes))
 
     def _remove_handoff(self, handoff: Handoff) -> None:
         self._handoffs[handoff.offer].remove(handoff)

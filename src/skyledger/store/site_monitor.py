@@ -46,6 +46,7 @@ class StorageMonitor(CallMonitor):
         try:
             self._ensure_marker()
             self.has_marker, self._failed_check_count = True, 0
+            self.free_bytes = self.storage.get_free_bytes()
         except OSError as error:
             self._failed_check_count += 1
             limit = MAX_THROTTLED_CHECKS if isinstance(error, ThrottledError) else MAX_FAILED_CHECKS

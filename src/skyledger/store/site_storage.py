@@ -91,6 +91,9 @@ class SiteStorage(StoredFiles):
     def _format_directory(self, block: BlockKey) -> str:
         return f"{self._files_directory}/{block[0]}/{block[1]}"
 
+    def get_free_bytes(self) -> int | None:
+        return self._blobs.get_free_bytes()
+
     def check_marker(self) -> None:
         """Without the marker, this may be an empty mount point, where every file would seem lost."""
         try:

@@ -68,6 +68,9 @@ class Disk(Protocol):
 
     def get_free_bytes(self) -> int: ...
 
+    def get_device_id(self) -> int:
+        """On one host, disks with equal ids share their free space."""
+
 
 class LocalFile:
     def __init__(self, descriptor: int) -> None:
@@ -150,3 +153,6 @@ class LocalDisk:
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self._prefix).free
+
+    def get_device_id(self) -> int:
+        return Path(self._prefix).stat().st_dev

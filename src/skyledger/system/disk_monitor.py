@@ -64,6 +64,7 @@ class CallMonitor(abc.ABC):
 
     def __init__(self, device: str) -> None:
         self.failure: str | None = None  # The cause, for as long as the disk is unusable.
+        self.free_bytes: int | None = None  # At the latest probe. None if the device has no known limit.
         self.listeners: list[Callable[[], None]] = []  # Called after each change of `failure`.
         self._device = device
         self._probe_error: str | None = None
@@ -136,12 +137,14 @@ class DiskMonitor(CallMonitor):
     def __init__(self, disk: Disk, probe_path: str) -> None:
         super().__init__("the disk")
         self.disk = cast(Disk, _TrackedDisk(disk, self.run_call))
+        self.device_id = 0
         self._probe_path = probe_path
 
     def _run_probe(self) -> str | None:
         """Return the cause if a write, an fsync or a read fails."""
         try:
             self.disk.make_directory(posixpath.dirname(self._probe_path))
+            self.free_bytes, self.device_id = self.disk.get_free_bytes(), self.disk.get_device_id()
             with closing(self.disk.open_file(self._probe_path, create=True)) as file:
                 file.write(0, b"\0")
                 file.sync()

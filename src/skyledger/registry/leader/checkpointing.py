@@ -88,11 +88,17 @@ class Checkpointer:
 
     async def _start_handoffs(self) -> None:
         if planner := self._get_planner():
-            for site, aged in self._peers.get_reports().items():
+            reports = self._peers.get_reports()
+            planner.low_space_sites = {
+                site for site in reports if reports[site].report.capacity.has_low_space
+            }
+            for site, aged in reports.items():
                 received_bytes = aged.report.sum_received_bytes(self._context.site)
                 planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
             scheduler = self._dispatcher.scheduler
             ranks = scheduler.queue.ranks if scheduler and scheduler.campaign is planner.campaign else {}
+            if scheduler and scheduler.queue.find_shard_awaited_for_space() is not None:
+                ranks = {}  # The site starts no further shard, so the target must not wait for one.
             for handoff in planner.start_handoffs(self._peers.list_connected_sites(), get_time(), ranks):
                 self._context.start_task(self._run_handoff, planner, handoff)
 

@@ -50,7 +50,7 @@ class Dispatcher:
         with self._run_step():
             self._machine.follow_campaign()
         context.observe_entries(self._observe_entry)
-        context.problem_sources += [self._find_overload, self._find_unrunnable_jobs]
+        context.problem_sources += [self._find_overload, self._find_unrunnable_jobs, self._find_low_space]
         context.start_task(self._offer_work)
         context.run_on_events(self._send_tick)
         context.run_on_events(self._record_waiting_slots)
@@ -155,11 +155,13 @@ class Dispatcher:
             self._context.start_task(self._record_loss, worker, failures)
 
     def _observe_entry(self, entry: Entry) -> None:
-        # A completion matters only if its jobs were not leased, as after its worker's timeout.
-        if isinstance(entry, Completion) and not (
-            self.scheduler and entry.block in self.scheduler.queue.unleased
-        ):
-            return
+        if isinstance(entry, Completion):
+            if self.scheduler is None or entry.campaign != self.scheduler.campaign.name:
+                return
+            self.scheduler.queue.space.record_completion(entry)
+            # Otherwise it matters only if its jobs were not leased, as after its worker's timeout.
+            if entry.block not in self.scheduler.queue.unleased:
+                return
         if self._restart_at is None:
             with self._run_step():
                 self._machine.handle_entry(entry, get_time())
@@ -177,7 +179,11 @@ class Dispatcher:
             self._restart_at = None
             with self._run_step():
                 self._machine.follow_campaign()
-                self._machine.handle_tick(get_time(), can_checkpoint=self._link.is_fresh)
+                self._machine.handle_tick(
+                    get_time(),
+                    can_checkpoint=self._link.is_fresh,
+                    free_bytes=self._stores.compute_free_bytes(),
+                )
             changes = (WorkerChange(name, False) for name in self._machine.list_departed_front_ends())
             await asyncio.gather(*map(self._context.commit_entry, changes))
         return TICK_INTERVAL_S
@@ -201,6 +207,15 @@ class Dispatcher:
         if self.scheduler and self.knows_all_leases:
             yield from self.scheduler.find_oversized_jobs()
             yield from self.scheduler.attributor.find_returned_jobs()
+
+    def _find_low_space(self) -> Iterator[Problem]:
+        if self.scheduler and (shard := self.scheduler.queue.find_shard_awaited_for_space()) is not None:
+            yield Problem(
+                ProblemKind.DISK,
+                f"the stores of {self._context.site} have little free space, so it starts no further shard"
+                f" until block {shard} is accepted",
+                "add space or stores; `skyledger jobs why` shows what that block's patch jobs wait for",
+            )
 
     def _find_overload(self) -> Iterator[Problem]:
         context, table = self._context, self._machine.sessions

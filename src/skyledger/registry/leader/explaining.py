@@ -148,6 +148,11 @@ class JobExplainer:
                 "queued",
                 f"{detail}, and it needs a worker with {demand.time_limit_s} s before its time limit",
             )
+        if (
+            block not in scheduler.queue.unleased
+            and scheduler.queue.find_shard_awaited_for_space() is not None
+        ):
+            return "queued", f"{detail}, and the stores of {site} have little free space"
         if scheduler.queue.is_throttled and block not in scheduler.queue.unleased:
             return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
         return "queued", f"{detail}, on {self.dispatcher.leases.slot_count:,} slot(s)"

@@ -192,6 +192,7 @@ class Reporter:
             pack_copies=self._context.cluster.get_pack_copies(self._context.site),
             worker_sizes=leases.list_largest_sizes(),
             can_hand_off=has_stores,
+            has_low_space=scheduler is not None and scheduler.queue.space.is_low,
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:

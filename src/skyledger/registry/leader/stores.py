@@ -3,8 +3,9 @@
 import asyncio
 import bisect
 import itertools
+import math
 import secrets
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 from typing import Any
@@ -31,6 +32,7 @@ from skyledger.registry.leader.store_incarnations import StoreIncarnations
 from skyledger.registry.leader.store_isolation import StoreIsolation
 from skyledger.registry.leader.store_list import StoreList
 from skyledger.registry.leader.traffic import TrafficCounter
+from skyledger.registry.scheduling.space import compute_usable_bytes
 from skyledger.system.clock import get_time
 from skyledger.system.errors import NodeReplacedError
 from skyledger.system.events import EventSource
@@ -215,6 +217,24 @@ class StoreMonitor:
 
     def can_store_packs(self) -> bool:
         return self.count_writable_stores() >= self._context.cluster.get_pack_copies(self._context.site)
+
+    def compute_free_bytes(self) -> float:
+        """Return the size of the packs that the site can still store, or infinity if that is unknown."""
+        cluster, unwritable = self._context.cluster, self._find_unwritable_stores()
+        disks = [
+            (
+                math.inf if item.free_bytes is None else item.free_bytes,
+                (cluster.nodes[store].host, item.device_id),
+            )
+            for store, item in self._heartbeats.items()
+            if store not in unwritable
+        ]
+        if len(disks) < (copy_count := cluster.get_pack_copies(self._context.site)):
+            return math.inf  # No job completes, so the workers take no more.
+        if self._context.machine.storage.url:
+            return min(free_bytes for free_bytes, _ in disks)
+        store_counts = Counter(device for _, device in disks)
+        return compute_usable_bytes([size / store_counts[device] for size, device in disks], copy_count)
 
     def explain_slow_uploads(self, effect: str) -> Problem:
         if url := self._context.machine.storage.url:

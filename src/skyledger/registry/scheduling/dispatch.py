@@ -91,9 +91,11 @@ class DispatchMachine:
         if self.scheduler:
             self.scheduler.observe_entry(entry, now)
 
-    def handle_tick(self, now: float, *, can_checkpoint: bool) -> None:
+    def handle_tick(self, now: float, *, can_checkpoint: bool, free_bytes: float = math.inf) -> None:
         grace_s = self.scheduler.compute_failover_grace_period() if self.scheduler else 0.0
         self.sessions.expire_sessions(now, grace_s and grace_s + SILENCE_GRACE_PERIOD_S)
+        if self.scheduler:
+            self.scheduler.queue.space.handle_tick(now, free_bytes, can_checkpoint=can_checkpoint)
         if self._due_workers or not self.knows_all_leases:
             return
         if not self._unreviewed_workers:

@@ -15,6 +15,7 @@ from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import order_blocks
+from skyledger.registry.scheduling.space import SpaceBudget
 from skyledger.registry.scheduling.throughput import ThroughputMeter
 
 BLOCKS_PER_REBUILD_STEP = 4096
@@ -44,6 +45,9 @@ class RunQueue:
         self._job_bytes: dict[int, float] = {}  # Has only the patch blocks that have been runnable.
         self.max_job_bytes = 0.0
         self.demands = JobDemands(campaign)
+        self.space = SpaceBudget(campaign)
+        self._shards: deque[int] = deque()  # By rank. Accepted ones are removed when they come first.
+        self._open_image_job_count = 0  # The part of `image_job_count` in open blocks.
         self.deferred_jobs: dict[int, BitMap] = {}  # By block.
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
@@ -67,7 +71,10 @@ class RunQueue:
 
     @property
     def has_jobs(self) -> bool:
-        return self.is_rebuilding or self.can_lease() or bool(self._unopened)
+        if self.is_rebuilding or self.can_lease():
+            return True
+        # The awaited shard may need a block of a fenced site, which moves only to a site without jobs.
+        return bool(self._unopened) and self.find_shard_awaited_for_space() is None
 
     @property
     def is_throttled(self) -> bool:
@@ -76,6 +83,22 @@ class RunQueue:
     def update_throttle(self, *, can_checkpoint: bool) -> None:
         """Apply `max_unaccepted_jobs`, unless no checkpoint can lower the number of unaccepted jobs."""
         self._is_throttled = can_checkpoint and self._campaign.exceeds_unaccepted_limit()
+
+    def find_shard_awaited_for_space(self) -> int | None:
+        """Return the shard that must be accepted before the next block is opened, if space is low.
+
+        The first shard's inputs and the blocks that other sites read never wait, so some shard can finish.
+        """
+        if not self._unopened:
+            return None
+        campaign, shards, block = self._campaign, self._shards, self._unopened[0]
+        job_count = self._graph.job_counts[block] - self._reused_counts.get(block, 0)
+        job_count += self._open_image_job_count + self._leases.job_count
+        if self.space.has_space(job_count, self.patch_job_count) or campaign.list_reader_sites(block):
+            return None
+        while shards and not campaign.is_assigned(shards[0]):
+            shards.popleft()
+        return shards[0] if shards and self.ranks[shards[0]] < self.ranks[block] else None
 
     def get_job_bytes(self, block: int) -> float:
         """Return the bytes of the block's inputs, divided among its jobs."""
@@ -246,7 +269,8 @@ class RunQueue:
         self.ranks = {block: rank for rank, block in enumerate(blocks)}
         self.unleased, self._open, self._unopened, self._excludable = {}, {}, deque(), {}
         self._min_demands, self._reused_counts = {}, {}
-        self.image_job_count = self.patch_job_count = 0
+        self.image_job_count = self._open_image_job_count = self.patch_job_count = 0
+        self._shards = deque(filter(self._graph.is_patch_block, blocks))
         self._unopened_offsets, offset = [], 0
         for rank, block in enumerate(blocks):
             self._unopened_offsets.append(offset)
@@ -309,13 +333,18 @@ class RunQueue:
             self.patch_job_count += job_count
         else:
             self.image_job_count += job_count
+            self._open_image_job_count += job_count
 
     def _should_open_block(self, first_open_block: int | None) -> bool:
         leases = self._leases
         surplus_count = max(MIN_SURPLUS_JOBS, MAX_SURPLUS_S * self._throughput.jobs_per_s)
         if not self._unopened or leases.job_count > JOBS_PER_SLOT * leases.slot_count + surplus_count:
             return False
+        is_unmeasured = self.space.lacks_image_size and self._throughput.durations.image_seconds is not None
+        if is_unmeasured and sum(leases.unfinished_counts) >= leases.slot_count > 0:
+            return False  # Leases grow with the first duration, which arrives before the first completion.
         block = self._unopened[0]
         if self.is_throttled and not self._campaign.list_reader_sites(block):
             return False
-        return first_open_block is None or self.ranks[block] < self.ranks[first_open_block]
+        is_next = first_open_block is None or self.ranks[block] < self.ranks[first_open_block]
+        return is_next and self.find_shard_awaited_for_space() is None

@@ -18,7 +18,7 @@ class ThroughputMeter:
     """All totals decay exponentially with the measured time."""
 
     def __init__(self, durations: DurationModel) -> None:
-        self._durations = durations
+        self.durations = durations
         self._measured_since: float | None = None  # None while the site is not backlogged.
         self._elapsed_s = self._slot_seconds = self._image_job_count = self._patch_job_count = 0.0
 
@@ -31,8 +31,8 @@ class ThroughputMeter:
         """The measured rate as a share of the rate that the slots and the job durations predict."""
         if not self._slot_seconds:
             return 1.0
-        busy_slot_seconds = self._image_job_count * (self._durations.image_seconds or 0.0)
-        busy_slot_seconds += self._patch_job_count * (self._durations.patch_seconds or 0.0)
+        busy_slot_seconds = self._image_job_count * (self.durations.image_seconds or 0.0)
+        busy_slot_seconds += self._patch_job_count * (self.durations.patch_seconds or 0.0)
         # The slots count as busy for the part of AVERAGING_JOB_COUNT durations that is not yet measured.
         weight = min(1.0, self._elapsed_s / self._compute_job_window())
         utilization = 1 - weight + weight * busy_slot_seconds / self._slot_seconds
@@ -41,7 +41,7 @@ class ThroughputMeter:
     def add_sample(self, sample: DurationSample) -> None:
         if self._measured_since is None:
             return
-        if self._durations.graph.is_patch_block(sample.block):
+        if self.durations.graph.is_patch_block(sample.block):
             self._patch_job_count += sample.job_count
         else:
             self._image_job_count += sample.job_count
@@ -58,5 +58,5 @@ class ThroughputMeter:
 
     def _compute_job_window(self) -> float:
         """Return 0 until a job has finished, so that the workers' start-up is not measured."""
-        durations = self._durations
+        durations = self.durations
         return AVERAGING_JOB_COUNT * max(durations.image_seconds or 0.0, durations.patch_seconds or 0.0)

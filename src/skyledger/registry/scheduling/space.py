@@ -1,0 +1,93 @@
+"""Decides whether a site's stores have the space for further results."""
+
+import math
+from collections import Counter, deque
+from collections.abc import Sequence
+
+from pyroaring import BitMap
+
+from skyledger.protocol.work import Completion
+from skyledger.registry.campaign import SiteCampaign
+
+# The free space to keep for each unaccepted byte. Acceptance needs it for inputs, patch outputs and receipts.
+CONNECTED_RESERVE_RATIO = 1.0
+CUT_OFF_RESERVE_RATIO = 0.2  # Such a site keeps working (P3).
+LOW_SPACE_RATIO = 2 * CONNECTED_RESERVE_RATIO
+CUT_OFF_AFTER_S = 30.0  # Without a ledger quorum. A failover or a saturated link must not spend the reserve.
+UNMEASURED_TICK_COUNT = 8  # The stores' free space may not reflect the completions of so many ticks.
+
+
+def compute_usable_bytes(free_bytes: Sequence[float], copy_count: int) -> float:
+    """Return the bytes that fit in `copy_count` copies, on different stores with these `free_bytes`."""
+    largest_first = sorted(free_bytes, reverse=True)
+    return min(sum(largest_first[index:]) / (copy_count - index) for index in range(copy_count))
+
+
+class SpaceBudget:
+    """Predicts the size of results from the completions that this leader has seen."""
+
+    def __init__(self, campaign: SiteCampaign) -> None:
+        self._campaign = campaign
+        self._byte_counts: Counter[bool] = Counter()  # Both are by `is_patch_block`.
+        self._job_counts: Counter[bool] = Counter()
+        self._recent_bytes = deque([0], maxlen=UNMEASURED_TICK_COUNT)  # By tick.
+        self._unsealed_counts: Counter[bool] = Counter()  # Of done jobs. One failed job prevents a seal.
+        self._free_bytes = math.inf
+        self._reserve_ratio = CONNECTED_RESERVE_RATIO
+        self._disconnected_at = math.inf
+        for block, seal in campaign.seals.items():
+            # A seal omits INTERMEDIATE packs, so it only serves until the first completion.
+            is_patch = campaign.graph.is_patch_block(block)
+            self._byte_counts[is_patch] += seal.input_bytes + seal.published_bytes
+            self._job_counts[is_patch] += campaign.graph.job_counts[block]
+        self._unobserved_stages = {False, True}
+
+    @property
+    def lacks_image_size(self) -> bool:
+        return self._free_bytes < math.inf and not self._job_counts[False]
+
+    @property
+    def is_low(self) -> bool:
+        """Whether the site is near its reserve, so that other sites' copies should go elsewhere."""
+        return self._free_bytes < LOW_SPACE_RATIO * self._estimate_unaccepted_bytes()
+
+    def record_completion(self, completion: Completion) -> None:
+        if completion.reused:
+            return
+        if (is_patch := self._campaign.graph.is_patch_block(completion.block)) in self._unobserved_stages:
+            self._unobserved_stages.remove(is_patch)
+            del self._byte_counts[is_patch], self._job_counts[is_patch]
+        size = sum(pack.size for pack in completion.packs)
+        self._byte_counts[is_patch] += size
+        self._job_counts[is_patch] += len(BitMap.deserialize(completion.jobs))
+        self._recent_bytes[-1] += size
+
+    def handle_tick(self, now: float, free_bytes: float, *, can_checkpoint: bool) -> None:
+        self._free_bytes = free_bytes
+        self._disconnected_at = math.inf if can_checkpoint else min(self._disconnected_at, now)
+        is_cut_off = now - self._disconnected_at > CUT_OFF_AFTER_S
+        self._reserve_ratio = CUT_OFF_RESERVE_RATIO if is_cut_off else CONNECTED_RESERVE_RATIO
+        self._recent_bytes.append(0)
+        self._unsealed_counts.clear()
+        for block, item in self._campaign.progress.items():
+            if item.seal is None and item.slot_seconds:
+                self._unsealed_counts[self._campaign.graph.is_patch_block(block)] += len(item.done)
+
+    def has_space(self, image_job_count: int, patch_job_count: int) -> bool:
+        """Return whether the reserve remains after the results of that many further jobs."""
+        image_bytes, patch_bytes = self._estimate_job_bytes(False), self._estimate_job_bytes(True)
+        pending_bytes = (
+            image_job_count * image_bytes + patch_job_count * patch_bytes + sum(self._recent_bytes)
+        )
+        reserved_bytes = self._reserve_ratio * (self._estimate_unaccepted_bytes() + pending_bytes)
+        return self._free_bytes - pending_bytes >= reserved_bytes
+
+    def _estimate_unaccepted_bytes(self) -> float:
+        return sum(
+            (self._campaign.sealed_job_counts[is_patch] + self._unsealed_counts[is_patch])
+            * self._estimate_job_bytes(is_patch)
+            for is_patch in (False, True)
+        )
+
+    def _estimate_job_bytes(self, is_patch: bool) -> float:
+        return self._byte_counts[is_patch] / max(1, self._job_counts[is_patch])
