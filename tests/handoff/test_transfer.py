@@ -127,3 +127,30 @@ async def test_detour_is_kept_only_if_it_is_faster(is_detour_faster):
     await time_transfer(cluster, await cluster.put_many_files(40, MEGABYTE))
     detour_share = cluster.fabric.byte_counts["lyra", "northmoor"] / (40 * MEGABYTE)
     assert detour_share > 0.6 if is_detour_faster else detour_share < 0.15
+
+
+@simulate_test
+async def test_slow_link_is_used_fully_with_a_short_queue():
+    cluster = await start_linked_sites(bytes_per_s := 50_000)
+    files = await put_blocks(cluster, 6, 2, 100_000) + await put_blocks(cluster, 6, 10, 5_000)
+    transfer = asyncio.create_task(time_transfer(cluster, files))
+    streams = cluster.fabric.topology.links[LINK]._queues
+    while (await asyncio.wait([transfer], timeout=0.25))[1]:
+        assert sum(stream.queued_bytes for stream in streams) < 2 * bytes_per_s
+    assert transfer.result() < 1.15 * sum(file.size for file in files) / bytes_per_s
+
+
+@simulate_test
+async def test_delay_that_slices_do_not_shorten_costs_no_throughput(monkeypatch):
+    cluster = await start_linked_sites(20 * MEGABYTE)
+    first_file, second_file = await cluster.put_many_files(2, MEGABYTE)
+    read_ranges = LocalInventory.read_ranges
+
+    async def read_with_delay(inventory, requests):
+        await asyncio.sleep(1.2 if get_current_process().name.startswith("lyra") else 0)
+        return await read_ranges(inventory, requests)
+
+    monkeypatch.setattr(LocalInventory, "read_ranges", read_with_delay)
+    two_chunk_duration_s = 1.35 * MEGABYTE / (64 << 10)
+    assert await time_transfer(cluster, [first_file]) < two_chunk_duration_s + 12
+    assert await time_transfer(cluster, [second_file]) < 1.1 * two_chunk_duration_s

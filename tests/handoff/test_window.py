@@ -46,6 +46,7 @@ def test_overtaking_replies_do_not_hide_the_queue():
 @pytest.mark.parametrize(("second_priority", "expected_stores"), [(1.0, "abcd"), (0.0, "ab")])
 def test_only_equally_urgent_files_are_interleaved_across_stores(second_priority, expected_stores):
     scheduler = LinkScheduler(SiteHealth())
+    scheduler.windows[False].size = 512 << 10
     file = FileRef("dr1", 1, 1, FileKind.INPUT, bytes(32), FILE_BYTES)
     for stores, priority in ((["a", "b"], 1.0), (["c", "d"], second_priority)):
         chunks = BitMap(range(count_chunks(FILE_BYTES)))

@@ -1,36 +1,12 @@
 """Open bugs of the links between sites."""
 
-import asyncio
-import itertools
-
 import pytest
-from skyledger.config.campaign import Policy
-from skyledger.protocol.problems import ProblemKind
 from tests.handoff.test_caps import set_cap
 from tests.handoff.test_transfer import put_blocks, time_transfer
-from tests.simulation.cluster import run_cluster
-from tests.simulation.settings import LYRA, SITES, Settings
+from tests.simulation.settings import LYRA
 from tests.store.harness import simulate_test, start_cluster
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="2.18: a saturated link costs the ledger's quorum")
-def test_saturated_links_cause_no_outage():
-    async def run_script(cluster):
-        await asyncio.sleep(5)
-        await cluster.submit_campaign()
-        for pair in itertools.combinations(SITES, 2):
-            cluster.fabric.set_bandwidth(*pair, 62_500)  # 0.5 Mbit/s.
-        for _ in range(120):
-            await asyncio.sleep(1)
-            status = await cluster.operators[LYRA].get_status()
-            assert not any(problem.kind == ProblemKind.NO_QUORUM for problem in status.problem_details)
-
-    run_cluster(
-        run_script,
-        Settings(exposure_count=192, slot_count=8, policy=Policy(), pipeline={"image_bytes": 48_000}),
-    )
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="2.22: two arbiters each grant the whole link_mbit_s")

@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from skyledger.config.campaign import Policy
+from skyledger.protocol.problems import ProblemKind
 from tests.simulation.cluster import run_cluster
 from tests.simulation.settings import LYRA, SITES, Settings
 
@@ -16,7 +17,7 @@ def test_saturated_link_is_slow_and_a_cut_link_is_down():
         await asyncio.sleep(5)
         await cluster.submit_campaign()
         for pair in itertools.combinations(SITES, 2):
-            cluster.fabric.set_bandwidth(*pair, 62_500)  # 0.5 Mbit/s.
+            cluster.fabric.set_bandwidth(*pair, 6_000)  # The registries' own messages saturate it.
         routes, problems = set(), set()
         for _ in range(120):
             await asyncio.sleep(1)
@@ -32,4 +33,29 @@ def test_saturated_link_is_slow_and_a_cut_link_is_down():
     run_cluster(
         run_script,
         Settings(exposure_count=192, slot_count=8, policy=Policy(), pipeline={"image_bytes": 48_000}),
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_finite_capacity", [False, True])
+def test_saturated_links_cause_no_outage(has_finite_capacity):
+    async def run_script(cluster):
+        await asyncio.sleep(5)
+        await cluster.submit_campaign()
+        for pair in itertools.combinations(SITES, 2):
+            cluster.fabric.set_bandwidth(*pair, 62_500)  # 0.5 Mbit/s.
+        for _ in range(120):
+            await asyncio.sleep(1)
+            status = await cluster.operators[LYRA].get_status()
+            assert not any(problem.kind == ProblemKind.NO_QUORUM for problem in status.problem_details)
+
+    run_cluster(
+        run_script,
+        Settings(
+            has_finite_capacity=has_finite_capacity,
+            exposure_count=192,
+            slot_count=8,
+            policy=Policy(),
+            pipeline={"image_bytes": 48_000},
+        ),
     )

@@ -154,18 +154,49 @@ class InboundLink:
         return sum(store in outages for store in stores) >= copy_count
 
     async def _send_request(self, request: Request) -> None:
+        try:
+            results = await self._fetch_extents(request)
+        except RpcError as error:
+            logger.debug("a read from %s failed: %s", request.store, error)
+            await self._handle_error(request, error)
+            self._wakeup.set()
+        else:
+            await self._handle_reply(request, results)
+
+    async def _fetch_extents(self, request: Request) -> list[bytes | FileState]:
+        """Make one call, or several in turn if the window is smaller than `request`.
+
+        The result omits the last extents if they are no longer needed.
+        """
+        window, extents = self._scheduler.windows[request.is_detour], request.extents
+        results: list[bytes | FileState] = []
+        prefix = b""  # Of the first extent without a result.
+        while True:
+            ranges = _select_ranges(extents[len(results) :], len(prefix), window.get_slice_bytes())
+            reply = await self._fetch_ranges(request, ranges)
+            for (_, _, size), data in zip_longest(ranges, reply[: len(ranges)]):
+                if not isinstance(data, bytes) or len(data) != size:
+                    results.append(FileState.ABSENT)
+                elif len(prefix := prefix + data) == extents[len(results)].size:
+                    results.append(prefix)
+                else:
+                    break
+                prefix = b""
+            if not any(item.chunks & item.download.missing_chunks for item in extents[len(results) :]):
+                self._counters["repeated_bytes"] += len(prefix)
+                return results
+            self._scheduler.record_slice(get_time(), request, sum(size for _, _, size in ranges))
+            self._wakeup.set()
+
+    async def _fetch_ranges(
+        self, request: Request, ranges: list[tuple[FileRef, int, int]]
+    ) -> list[bytes | FileState]:
         follows_failure = (
             get_time() - self._failed_at.get(request.store, -math.inf) < FAILURE_REPORT_DURATION_S
         )
-        ranges = [
-            FileRanges(
-                item.download.file,
-                [item.offset],
-                [item.size],
-                self._needs_relay(item.download.file),
-                follows_failure,
-            )
-            for item in request.extents
+        message = [
+            FileRanges(file, [offset], [size], self._needs_relay(file), follows_failure)
+            for file, offset, size in ranges
         ]
         timer = asyncio.get_running_loop().call_later(
             self._scheduler.windows[request.is_detour].get_overdue_delay(),
@@ -174,22 +205,19 @@ class InboundLink:
         )
         try:
             reply = await self._network.call(
-                request.store, FETCH_RANGES, ranges, timeout_s=CALL_TIMEOUT_S, lane=request.lane
+                request.store, FETCH_RANGES, message, timeout_s=CALL_TIMEOUT_S, lane=request.lane
             )
-        except RpcError as error:
+        finally:
             timer.cancel()
-            logger.debug("a read from %s failed: %s", request.store, error)
-            await self._handle_error(request, error)
-            self._wakeup.set()
-        else:
-            timer.cancel()
-            request.is_rerouted = self._network.is_rerouted(request.store, request.lane)
-            self._scheduler.is_sender_capped |= reply.was_delayed
-            await self._handle_reply(request, reply.results)
+        request.is_rerouted = self._network.is_rerouted(request.store, request.lane)
+        request.was_delayed = reply.was_delayed
+        self._scheduler.is_sender_capped |= reply.was_delayed
+        return reply.results
 
     def _handle_delay(self, request: Request) -> None:
-        self._scheduler.record_delay(request, self._network.retry_budget)
-        self._wakeup.set()
+        if not request.is_overdue:  # An earlier slice may have been late too.
+            self._scheduler.record_delay(request, self._network.retry_budget)
+            self._wakeup.set()
 
     async def _handle_error(self, request: Request, error: RpcError) -> None:
         if error.is_overload or error.code == ErrorCode.THROTTLED:
@@ -223,8 +251,8 @@ class InboundLink:
     async def _handle_reply(self, request: Request, reply: list[bytes | FileState]) -> None:
         received = []
         reply_bytes = 0
-        for extent, data in zip_longest(request.extents, reply[: len(request.extents)]):
-            if not isinstance(data, bytes) or len(data) != extent.size:
+        for extent, data in zip(request.extents, reply, strict=False):
+            if not isinstance(data, bytes):
                 self._retry_extent(extent, request.store)
                 continue
             reply_bytes += extent.size
@@ -265,6 +293,18 @@ class InboundLink:
             # With no chunk or write outstanding, an incomplete file was discarded during the transfer.
             if state != FileState.IN_FLIGHT or not (download.missing_chunks or download.pending_write_count):
                 self._finish_download(download, is_held=state == FileState.HELD)
+
+
+def _select_ranges(extents: Sequence[Extent], start: int, max_bytes: int) -> list[tuple[FileRef, int, int]]:
+    """Return the file, offset and size of each part of `extents` in the `max_bytes` after `start` bytes."""
+    ranges = []
+    for extent in extents:
+        size = min(extent.size - start, max_bytes)
+        ranges.append((extent.download.file, extent.offset + start, size))
+        start, max_bytes = 0, max_bytes - size
+        if not max_bytes:
+            break
+    return ranges
 
 
 def _get_counter_name(download: Download) -> str:

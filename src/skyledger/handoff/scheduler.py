@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from skyledger.config.cluster import MIN_PACK_COPIES
 from skyledger.handoff.detour import DetourPolicy
 from skyledger.handoff.queue import Download, DownloadQueue, Extent
-from skyledger.handoff.window import MIN_WINDOW_BYTES, Window, WindowState
+from skyledger.handoff.window import Window, WindowState
 from skyledger.net.health import SiteHealth
 from skyledger.net.retries import RetryBudget
 from skyledger.net.rpc import FIRST_DETOUR_LANE
@@ -38,10 +38,12 @@ class Request:
     is_detour: bool
     extents: list[Extent] = field(default_factory=list)
     size: int = 0
+    sliced_bytes: int = 0  # The part of `size` that earlier slices have fetched.
     lane: int = 0
     window_state: WindowState = field(default_factory=WindowState)
     is_on_open_lane: bool = False  # Otherwise the request's latency includes a handshake.
     is_overdue: bool = False
+    was_delayed: bool = False  # By the sender's cap.
     is_rerouted: bool = False  # The transport relayed the request, because the direct link is down.
 
 
@@ -152,21 +154,30 @@ class LinkScheduler:
 
     def record_reply(self, now: float, request: Request, reply_bytes: int) -> None:
         self._release_request(request)
-        self.sources[request.store].open_lanes.add(request.lane)
         self._detour.record_reply(reply_bytes, is_detour=request.is_detour)
+        self._record_latency(now, request, request.size - request.sliced_bytes if reply_bytes else 0)
+
+    def record_slice(self, now: float, request: Request, size: int) -> None:
+        """Record a reply that is not the request's last."""
+        self._record_latency(now, request, size)
+        request.sliced_bytes += size
+        request.sent_at, request.is_on_open_lane = now, True
+        request.window_state = self.windows[request.is_detour].get_state()
+
+    def _record_latency(self, now: float, request: Request, size: int) -> None:
+        self.sources[request.store].open_lanes.add(request.lane)
         window, latency_s = self.windows[request.is_detour], now - request.sent_at
         window.record_round_trip(latency_s, is_rerouted=request.is_rerouted)
-        if request.is_on_open_lane and reply_bytes:
-            window.record_reply(
-                now, latency_s, request.size, request.window_state, is_rerouted=request.is_rerouted
-            )
+        if request.is_on_open_lane and size:
+            window.record_reply(now, latency_s, size, request.window_state, is_rerouted=request.is_rerouted)
+        if request.was_delayed:
+            window.record_throttling()
 
     def record_refusal(self, request: Request) -> None:
         """The sender is capped or overloaded. Queue the chunks again, and keep fewer requests waiting."""
         self._release_request(request)
         self.is_sender_capped = True
-        window = self.windows[request.is_detour]
-        window.size = max(window.size - request.size, MIN_WINDOW_BYTES)
+        self.windows[request.is_detour].record_throttling(request.size)
         for extent in request.extents:
             self.queue.requeue_chunks(extent.download, extent.chunks)
 
