@@ -1,11 +1,24 @@
-# 2.18 and 2.19: stores collapse at a twentieth of their sizing, and overload can fill disks
+# 2.18: stores collapse at a twentieth of their sizing
 
-Listed as H1 and H15, from [fleet-overload.md](fleet-overload.md) and [overload.md](overload.md).
+Listed as H1, from [fleet-overload.md](fleet-overload.md).
 
 **Wrong guess.** I expected workers' heartbeats to cause the collapse, so that a longer heartbeat interval on a slow front end would end it.
-At the expected failure's slowdown, nine workers collapse too: 4 jobs were done in the first 80 s and none in the next, with 118 and 142 handshakes.
-A handshake then takes over a second of the store's time, so connections time out and are dialled again. That is a store with an 800th of a core, whatever its number of workers.
+At the expected failure's slowdown of 800, nine workers collapse too. 150 workers keep 2.3 jobs/s at a slowdown of 200, and do none at 400.
 
-**Open.** A fix needs admission of connections by the store's measured capacity. Time ran out. The bound on unaccepted work counts jobs and not bytes, and no attempt was made to change that.
+**Cause.** The listener's thread is too slow to answer probes within 2 s, so callers take a busy store for a dead one. They close their connections and dial every store on every lane again,
+faster than that thread can refuse them: 8,800 handshakes timed out in 160 s.
+
+**Attempts**, as prototypes in the simulator, with one run each:
+
+| Change | 9 workers at 800 | 150 workers at 400 or 800 |
+| --- | --- | --- |
+| None | 12 jobs in 160 s | No job |
+| Back off unanswered probes | | No job at 400 |
+| Also keep a silent connection to a store for 120 s, and only fail its calls | 23 jobs in 160 s | No job; no handshake times out |
+| Also wait 64 s or more for a store that has once answered late | 89 jobs in 240 s | One job in 240 s at 400, none at 800 |
+
+None is kept: the last delays the failover from a paused store by a minute, and still does not help a fleet.
+
+**Open.** Redialling is thus only the first cause. A fix must also bound the work that one iteration of the store's event loop reads from its connections.
 
 **Test.** `tests/known_bugs/test_overload.py`.

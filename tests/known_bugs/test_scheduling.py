@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
+
 from skyledger.config.campaign import Policy
 from skyledger.plan.builder import assemble_plan
 from tests.simulation.cluster import run_cluster

@@ -74,3 +74,26 @@ def test_store_is_isolated_only_if_another_has_long_had_strictly_more_routes(rou
         assert not isolation.isolated_stores
     isolation.update_routes(routes, 10, can_store_packs=True)
     assert isolation.isolated_stores == expected
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_finite_capacity", [False, True])
+@pytest.mark.parametrize(
+    "sites", [(LYRA, NORTHMOOR, WESTHAVEN), (NORTHMOOR, WESTHAVEN)], ids=["all", "remote"]
+)
+def test_status_names_stores_that_other_stores_cannot_dial(sites, has_finite_capacity) -> None:
+    @simulate_cluster(pipeline={"job_seconds": 0.1}, has_finite_capacity=has_finite_capacity)
+    async def run_script(cluster: SimulatedCluster) -> None:
+        stores = [f"{LYRA}-store-{index}" for index in range(2)]
+        for host, store in itertools.product(cluster.list_hosts(role=Role.STORE), stores):
+            if host.name != store and host.site in sites:
+                cluster.fabric.cut_node_link(host.name, store, Cut.DIALS)
+        await cluster.submit_campaign()
+        await asyncio.sleep(70)
+        expected = f"the stores of {' and '.join(sites)} cannot dial {', '.join(stores)}"
+        assert expected in await list_link_problems(cluster)
+        cluster.fabric.heal_all()
+        await asyncio.sleep(20)
+        assert not await list_link_problems(cluster)
+
+    run_script()

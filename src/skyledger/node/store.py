@@ -139,6 +139,7 @@ async def run_store(
                 process_token=process_token,
                 cleanup_failure=cleaner.failure,
                 routes=prober.routes.copy(),
+                blocked_sites=tuple(sorted(prober.blocked_sites)),
                 certificate_problems=tuple(network.expiry_tracker.list_causes()),
                 colocated_file_count=inventory.colocated_file_count,
                 free_bytes=(site_storage.monitor if site_storage else disk_monitor).free_bytes,

@@ -47,7 +47,7 @@ PROBE_ROUTE = Method(
     "leadership.probe_route",
     str,
     cast(type[bool | None], bool | None),
-    _REGISTRY,
+    (Role.REGISTRY, Role.STORE),
     (Role.REGISTRY, Role.STORE),
     is_cancellable=True,
 )
@@ -60,7 +60,7 @@ PROBE_STORES = Method(
     is_cancellable=True,
 )
 PING_STORE: Method[None, None] = Method(
-    "leadership.ping_store", NoneType, NoneType, remote_roles=(Role.STORE,)
+    "leadership.ping_store", NoneType, NoneType, (Role.STORE,), (Role.STORE,)
 )
 PING_REGISTRY: Method[None, None] = Method(
     "leadership.ping", NoneType, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY

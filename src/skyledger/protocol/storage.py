@@ -133,6 +133,7 @@ class StoreHeartbeat(Message, frozen=True):
     certificate_problems: tuple[str, ...] = ()
     cleanup_failure: str | None = None
     routes: dict[str, bool] = msgspec.field(default_factory=dict)  # By probed site: its stores answered.
+    blocked_sites: tuple[str, ...] = ()  # Their stores answer this one, but cannot dial it.
     free_bytes: int | None = None  # Of the site storage, if there is one. None if it has no known limit.
     device_id: int = 0  # Stores of one host with equal ids share `free_bytes`.
 

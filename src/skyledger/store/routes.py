@@ -1,9 +1,11 @@
-"""Tests one store's routes to the stores of each site, after a call has failed or when its leader asks."""
+"""Tests one store's routes to the stores of each site, and theirs to it."""
 
 import asyncio
 import itertools
+from contextlib import suppress
 
 from skyledger.net.rpc import ErrorCode, Network, RpcError
+from skyledger.protocol.leadership import PROBE_ROUTE
 from skyledger.protocol.storage import RetentionUpdate, compute_probe_interval
 from skyledger.protocol.store import ECHO_BYTES, FIRST_BULK_LANE
 from skyledger.store.peers import CALL_TIMEOUT_S, SPARE_CANDIDATE_COUNT, StorePeers
@@ -11,6 +13,8 @@ from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results
 
 PROBE_BYTES = 4096  # Several segments, so that a path that drops large packets fails too.
+INBOUND_INTERVAL_FACTOR = 6  # To the interval of the outgoing probes.
+INBOUND_WITNESS_COUNT = 3
 MISSING_ROUTES_MESSAGE = "lacks routes that other stores have"
 
 
@@ -27,6 +31,7 @@ class RouteProber:
         self.probed_sites: tuple[str, ...] = ()  # Some store of this site cannot reach these.
         self._is_isolated = False
         self.routes: dict[str, bool] = {}  # By site that is being probed: the latest result.
+        self.blocked_sites: set[str] = set()  # Their stores answer this one, but cannot dial it.
         self._reported_sites: set[str] = set()  # Each has reported a failed fetch since the last probe of it.
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
@@ -35,6 +40,7 @@ class RouteProber:
         for site, placement in peers.placements.items():
             if stores := [store for store in placement.rank_stores(position) if store != self._name]:
                 tasks.create_task(self._run_probes(site, stores))
+                tasks.create_task(self._run_inbound_probes(site, stores))
 
     def apply_update(self, update: RetentionUpdate) -> None:
         self.probed_sites, self._is_isolated = update.probed_sites, update.is_isolated
@@ -58,7 +64,10 @@ class RouteProber:
             self.check_routes()
 
     async def _run_probes(self, site: str, stores: list[str]) -> None:
-        """A fetch needs one store of another site, and a write `pack_copies` - 1 others of this site."""
+        """Probe after a call has failed, or when the leader asks.
+
+        A fetch needs one store of another site, and a write `pack_copies` - 1 others of this site.
+        """
         cluster, own_site = self._peers.cluster, self._peers.site
         required_count = max(1, cluster.get_pack_copies(site) - 1) if site == own_site else 1
         interval_s = compute_probe_interval(len(cluster.sites[own_site].stores))
@@ -78,6 +87,27 @@ class RouteProber:
                 targets = [*responders, *itertools.islice(candidates, required_count + SPARE_CANDIDATE_COUNT)]
                 responders = await self._list_responders(list(dict.fromkeys(targets)))
             self.routes[site] = len(responders) >= required_count
+
+    async def _run_inbound_probes(self, site: str, stores: list[str]) -> None:
+        """A caller cannot tell a firewall from a stopped store, so the store asks to be called back."""
+        store_count = len(self._peers.placements[self._peers.site].stores)
+        candidates, had_failed = itertools.cycle(stores), False
+        witness = next(candidates)
+        while True:
+            await asyncio.sleep(INBOUND_INTERVAL_FACTOR * compute_probe_interval(store_count))
+            results = {witness: await self._request_callback(witness)}
+            for store in itertools.islice(candidates, 0 if results[witness] else INBOUND_WITNESS_COUNT):
+                if store not in results and not any(results.values()):
+                    witness, results[store] = store, await self._request_callback(store)
+            has_failed = False in results.values() and not any(results.values())
+            (self.blocked_sites.add if has_failed and had_failed else self.blocked_sites.discard)(site)
+            had_failed = has_failed
+
+    async def _request_callback(self, store: str) -> bool | None:
+        """Return whether `store` reaches this one, or None if that is unknown."""
+        with suppress(RpcError):
+            return await self._network.call(store, PROBE_ROUTE, self._name, timeout_s=CALL_TIMEOUT_S)
+        return None
 
     async def _list_responders(self, stores: list[str]) -> list[str]:
         return list(itertools.compress(stores, await gather_results(map(self._probe_store, stores))))

@@ -162,6 +162,13 @@ class StoreMonitor:
                 target = "enough other stores" if site == self._context.site else "any store"
                 cause = f"{format_stores(stores)} cannot reach {target} of {site}"
                 yield Problem(ProblemKind.LINK, cause, "check those machines' firewalls, routes and MTU")
+        blocked_stores: defaultdict[tuple[str, ...], list[str]] = defaultdict(list)
+        for store, heartbeat in self._heartbeats.items():
+            if heartbeat.blocked_sites and store not in down_stores:
+                blocked_stores[heartbeat.blocked_sites].append(store)
+        for sites, names in blocked_stores.items():
+            cause = f"the stores of {' and '.join(sites)} cannot dial {format_stores(names)}"
+            yield Problem(ProblemKind.LINK, cause, "allow incoming connections to those stores' addresses")
 
     def _describe_blocks(self, blocks: Sequence[BlockKey]) -> Iterator[Retention]:
         """Skip blocks that are not in this site's copy of the ledger, which may lag behind the store."""
