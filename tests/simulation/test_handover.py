@@ -11,9 +11,10 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.node import leadership
 from skyledger.protocol.leadership import PROBE_ROUTE, TAKE_LEADERSHIP
 from skyledger.protocol.records import MoveReason
+from skyledger.raft.driver import BULK_LANE
 from skyledger.registry.spool import RowSpool
 from tests.simulation.cluster import run_cluster
-from tests.simulation.network import Cut
+from tests.simulation.network import Cut, SimulatedNetwork
 from tests.simulation.scripting import start_campaign
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN, Settings
 
@@ -393,3 +394,31 @@ def test_elected_node_that_cannot_restore_its_spool_hands_over(monkeypatch):
         await cluster.wait_until(lambda: cluster.find_leader(LYRA), "a voter leads")
 
     run_script(script, worker_count=0)
+
+
+@SLOW
+@pytest.mark.parametrize("lagging_count", [1, 3])
+def test_leader_hands_over_if_only_its_ledger_replica_lags(monkeypatch, lagging_count):
+    def send_unless_dropped(network, target, method, message, *, lane=0):
+        if not (lane == BULK_LANE and "ledger" in method.name and target in lagging_nodes):
+            send(network, target, method, message, lane=lane)
+
+    async def script(cluster):
+        await wait_for_leaders(cluster)
+        await cluster.submit_campaign()
+        site = next(site for site in SITES if site != find_ledger_leader(cluster).site)
+        leader = cluster.find_leader(site)
+        lagging_nodes.extend(
+            host.name
+            for host in cluster.list_hosts(site, Role.REGISTRY)
+            if lagging_count > 1 or host is leader
+        )
+        await asyncio.sleep(25)
+        assert (cluster.find_leader(site) is leader) == (lagging_count > 1)
+        if lagging_count > 1:
+            lagging_nodes.clear()
+        await cluster.wait_for_acceptance()
+
+    lagging_nodes, send = [], SimulatedNetwork.send
+    monkeypatch.setattr(SimulatedNetwork, "send", send_unless_dropped)
+    run_script(script)

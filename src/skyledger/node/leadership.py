@@ -87,6 +87,8 @@ class LeadershipMonitor:
         self._backoff = Backoff(*RETRY_RANGE_S)
         self._failed_successor: str | None = None
         self._round_started_at = get_time()
+        self._ledger_commit_index = 0  # At the start of the current round.
+        self._is_replica_lagging = False  # The ledger's replica lacks an entry that is over a round old.
 
     async def run(self) -> None:
         shared_deficit, compared_at = DeficitPair(), get_time()
@@ -123,7 +125,7 @@ class LeadershipMonitor:
             self._find_fault(),
             [target for target, is_reachable in routes.items() if is_reachable],
             [target for target, is_reachable in routes.items() if is_reachable is False],
-            self._ledger_group.leader,
+            None if self._is_replica_lagging else self._ledger_group.leader,
             {target: probe.duration_s for target, probe in probes.items()},
             loop_delay_s,
             [each for each in connection_targets if routes[each] is False],
@@ -183,6 +185,8 @@ class LeadershipMonitor:
     async def _wait_for_next_round(self) -> None:
         await asyncio.sleep(self._round_started_at + ROUND_INTERVAL_S - get_time())
         self._round_started_at = get_time()
+        self._is_replica_lagging = self._ledger_group.applied_index < self._ledger_commit_index
+        self._ledger_commit_index = self._ledger_group.known_commit_index
 
     async def _poll_peer(self, peer: str, query: FitnessQuery) -> Fitness | None:
         timeout_s = CALL_TIMEOUT_S + (PROBE_TIMEOUT_S if query.probes_connections else 0.0)

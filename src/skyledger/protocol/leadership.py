@@ -16,7 +16,7 @@ class Fitness(Message, frozen=True):
     fault: str | None  # Of the node's own disk or data.
     reachable_nodes: list[str]
     unreachable_nodes: list[str]
-    ledger_leader: str | None  # The node that its replica of the ledger follows.
+    ledger_leader: str | None  # The node that its replica of the ledger follows. None if the replica lags.
     probe_durations_s: dict[str, float]  # By target.
     loop_delay_s: float  # The part of a duration that the node's own load can have caused.
     connection_failures: list[str] = []  # The `unreachable_nodes` that only PROBE_CONNECTION has found.

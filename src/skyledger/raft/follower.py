@@ -20,7 +20,7 @@ class Follower:
         self.leader = leader
         self._state = state
         self._leader_nonce = leader_nonce
-        self._leader_commit_index = 0
+        self.leader_commit_index = 0
         self._received_index = 0  # The log is known to equal the leader's up to here.
         self._read_sequence = 0
         self._snapshot_index = 0  # The snapshot that `_chunks` belong to.
@@ -29,14 +29,14 @@ class Follower:
     def handle_request(self, request: LeaderRequest, payloads: list[bytes]) -> None:
         match request:
             case Heartbeat():
-                self._leader_commit_index = max(self._leader_commit_index, request.commit_index)
+                self.leader_commit_index = max(self.leader_commit_index, request.commit_index)
                 self._read_sequence = max(self._read_sequence, request.read_sequence)
                 self.send_ack()
             case Append():
                 self._handle_append(request, payloads)
             case SnapshotChunk():
                 self._handle_chunk(request, payloads)
-        commit_index = min(self._leader_commit_index, self._received_index)
+        commit_index = min(self.leader_commit_index, self._received_index)
         self._state.commit_index = max(self._state.commit_index, commit_index)
 
     def send_ack(self) -> None:

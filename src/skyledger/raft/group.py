@@ -100,6 +100,12 @@ class RaftGroup(Generic[ResultT]):
         return None if core.follower is None else core.follower.leader
 
     @property
+    def known_commit_index(self) -> int:
+        """A follower learns it from heartbeats, even if the entries do not arrive."""
+        core = self._driver.core
+        return max(core.state.commit_index, core.follower.leader_commit_index if core.follower else 0)
+
+    @property
     def term(self) -> int:
         return self._driver.core.state.term
 
