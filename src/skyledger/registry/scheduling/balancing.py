@@ -22,6 +22,7 @@ UNSTEADY_IMBALANCE_RATIO = 0.5
 MIN_GAIN_S = 1.0
 MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
 ON_DEMAND_SHARE = 0.25
+MAX_RESTRICTED_SHARE = 0.5  # Of the interior of a shard that is rebalanced.
 IMBALANCE_PENALTY = 0.2  # The images on a link that are as costly as one job above or below the quota.
 
 
@@ -183,13 +184,21 @@ class Balancer:
         self, schedule: Sequence[int], recipient: str, is_unstarted: Callable[[int], bool]
     ) -> list[int]:
         """Return the shards with nothing done but borders, nearest to `recipient` first."""
-        graph, movable = self._graph, find_movable_blocks(self._ledger, self._campaign.site, [recipient])
+        graph, unrunnable = self._graph, self._ledger.find_unrunnable_blocks(recipient)
+        owned = self._ledger.unaccepted_blocks[self._campaign.site]
+
+        def is_movable(shard: int) -> bool:
+            """The images that `recipient` cannot read stay here, and their outputs must cross a link."""
+            interior = [block for block in graph.inputs[shard] if len(graph.readers[block]) == 1]
+            if not all(map(is_unstarted, (shard, *interior))):
+                return False
+            restricted_work = self._measure_work([block for block in interior if block in unrunnable])
+            return restricted_work <= MAX_RESTRICTED_SHARE * self._measure_work(interior)
+
         shards = [
             shard
-            for shard in filter(graph.is_patch_block, schedule)
-            if shard in movable
-            and is_unstarted(shard)
-            and all(is_unstarted(block) for block in graph.inputs[shard] if len(graph.readers[block]) == 1)
+            for shard in schedule
+            if graph.is_patch_block(shard) and shard in owned and is_movable(shard)
         ]
         nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
         # A disc around one shard has a shorter border than a strip along the recipient's region.

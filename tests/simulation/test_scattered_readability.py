@@ -1,4 +1,4 @@
-"""Open bugs of rebalancing."""
+"""Rebalancing with raw images that only some sites can read."""
 
 import asyncio
 
@@ -11,12 +11,9 @@ from tests.simulation.cluster import run_cluster
 from tests.simulation.scripting import count_done_jobs
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, SKY, WESTHAVEN, Settings
 
-pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
+pytestmark = pytest.mark.slow
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="2.22: a shard with one restricted image is never rebalanced"
-)
 def test_idle_sites_get_jobs_if_readable_at_is_scattered():
     async def run_script(cluster):
         plan = cluster.plan
@@ -29,8 +26,9 @@ def test_idle_sites_get_jobs_if_readable_at_is_scattered():
             cluster.add_worker(site, slot_count)
         await cluster.submit_campaign()
         # Westhaven needs 92 s for its restricted images, and the other sites under 30 s for all other jobs.
-        await asyncio.sleep(200)
-        assert count_done_jobs(cluster) == sum(cluster.plan.graph.job_counts)
+        async with asyncio.timeout(200):
+            while count_done_jobs(cluster) < sum(cluster.plan.graph.job_counts):
+                await asyncio.sleep(1)
 
     run_cluster(
         run_script,
