@@ -95,7 +95,7 @@ async def run_store(
         documents = DocumentCache(tasks, name, client, inventory, receiver)
         network.register_handler(CACHE_DOCUMENT, documents.cache_document)
         network.register_handler(EXTRACT_ROWS, RowExtractor(network, client).extract_rows)
-        releases = ReleaseService(name, client)
+        releases = ReleaseService(name, client, prober.check_routes)
         releases.register_handlers(network)
         reuse = ReuseService(client, LeaderClient(network, registry_nodes))
         reuse.register_handlers(network)

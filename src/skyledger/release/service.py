@@ -1,6 +1,7 @@
 """A store's side of `protocol.release`."""
 
 import asyncio
+from collections.abc import Callable
 
 from cachetools import TTLCache
 
@@ -44,9 +45,12 @@ PLAN_LIFETIME_S = 60.0  # A plan is evicted this long after its last use.
 
 
 class ReleaseService:
-    def __init__(self, name: str, stores: StoreClient) -> None:
+    def __init__(
+        self, name: str, stores: StoreClient, check_routes: Callable[[], None] = lambda: None
+    ) -> None:
         self._name = name
         self._stores = stores
+        self._check_routes = check_routes
         self._task_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)
         self._build_lock = asyncio.Lock()  # A build awaits tasks on this store, so it takes no slot.
         self._plan_lock = asyncio.Lock()
@@ -69,6 +73,7 @@ class ReleaseService:
             self._expanders.expire()
 
     async def _build_release(self, _caller: Identity, request: BuildRequest) -> PublishReply:
+        self._check_routes()  # A build calls the other sites' stores.
         async with self._build_lock:
             return await build_release(self._stores, request)
 
