@@ -1,0 +1,23 @@
+# Jobs that outran their acceptance filled the stores (2.19)
+
+**Found by** a run on an overloaded machine ([overload](overload.md)).
+
+**Symptom.** With `keep_intermediates = false`, the stores filled up. No shard could then be finished or sealed, so no space was freed.
+
+**Cause.** `max_unaccepted_jobs` counts no bytes, and does not apply to a cut-off site.
+
+**Fix.** Stores report their free space, and the leader predicts the size of leased jobs from completions (`scheduling/space.py`). Below a reserve that is proportional to
+its unaccepted results, a site opens only its first unaccepted shard's blocks and those that other sites read. Offers that either site may take avoid one that is near its reserve.
+
+**Rejected or failed.**
+
+- A share of the disk's size would throttle a small campaign on a large, shared disk.
+- `max_unaccepted_jobs` gets image blocks accepted by copying them, which frees nothing and fills the other sites.
+- Counting only sealed blocks missed those with one failed job.
+- Taking any loss of the quorum for a cut spent the reserve on saturated links.
+
+**Tests.** `tests/simulation/test_store_space.py`. The former expected failure shrank the disks 0.4 s before they were full, which is less than one heartbeat. They now have their size 2 s before the submission.
+
+**Cost.** A connected site idles once its unaccepted results exceed its free space, and a cut-off one at five times that. Three new fields in heartbeats and reports.
+
+**Limits.** A quota that `statvfs` does not show, and an S3 bucket's, are unknown. The stores must still hold one shard, its inputs, and the blocks that other sites read.
