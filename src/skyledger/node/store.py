@@ -139,7 +139,7 @@ async def run_store(
                 process_token=process_token,
                 cleanup_failure=cleaner.failure,
                 routes=prober.routes.copy(),
-                blocked_sites=tuple(sorted(prober.blocked_sites)),
+                blocked_sites=prober.list_blocked_sites(),
                 certificate_problems=tuple(network.expiry_tracker.list_causes()),
                 colocated_file_count=inventory.colocated_file_count,
                 free_bytes=(site_storage.monitor if site_storage else disk_monitor).free_bytes,
@@ -157,6 +157,8 @@ async def run_store(
                     site_storage.generations.apply_update(update, sent_at)
             if update:
                 prober.apply_update(update)
+                # A store that is out of service fails the callback too.
+                prober.set_inbound_probes(update.has_open_campaign and heartbeat.disk_failure is None)
                 for site in filter(links.__contains__, prober.list_delegated_sites()):
                     links[site].cancel_downloads(lambda _: True)  # Small replies can keep them alive.
                 cleaner.apply_update(update)

@@ -175,6 +175,7 @@ class RetentionUpdate(Message, frozen=True):
     generation_change: GenerationChange | None = None  # The store is to write it.
     probed_sites: tuple[str, ...] = ()  # Some store cannot reach these, so every store probes them.
     is_isolated: bool = False  # Another store reaches more of them, so this one coordinates no transfer.
+    has_open_campaign: bool = False  # Stores then test whether they can be dialled.
     leader_token: int = 0  # Random, and drawn by each leader.
     initial_sequence: int = 0  # Of the leader's ledger at its election. No earlier leader sent a higher one.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import Counter
 from contextlib import suppress
 
 from skyledger.net.rpc import ErrorCode, Network, RpcError
@@ -31,7 +32,8 @@ class RouteProber:
         self.probed_sites: tuple[str, ...] = ()  # Some store of this site cannot reach these.
         self._is_isolated = False
         self.routes: dict[str, bool] = {}  # By site that is being probed: the latest result.
-        self.blocked_sites: set[str] = set()  # Their stores answer this one, but cannot dial it.
+        self._probes_inbound = False
+        self._inbound_failure_counts: Counter[str] = Counter()  # By site: consecutive rounds.
         self._reported_sites: set[str] = set()  # Each has reported a failed fetch since the last probe of it.
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
@@ -44,6 +46,15 @@ class RouteProber:
 
     def apply_update(self, update: RetentionUpdate) -> None:
         self.probed_sites, self._is_isolated = update.probed_sites, update.is_isolated
+
+    def set_inbound_probes(self, is_enabled: bool) -> None:
+        self._probes_inbound = is_enabled
+        if not is_enabled:
+            self._inbound_failure_counts.clear()
+
+    def list_blocked_sites(self) -> tuple[str, ...]:
+        """Return the sites whose stores answer this one, but cannot dial it."""
+        return tuple(sorted(site for site, count in self._inbound_failure_counts.items() if count > 1))
 
     def list_delegated_sites(self) -> list[str]:
         """Return the sites that this store cannot reach, while another store has better routes."""
@@ -91,17 +102,18 @@ class RouteProber:
     async def _run_inbound_probes(self, site: str, stores: list[str]) -> None:
         """A caller cannot tell a firewall from a stopped store, so the store asks to be called back."""
         store_count = len(self._peers.placements[self._peers.site].stores)
-        candidates, had_failed = itertools.cycle(stores), False
+        candidates, failure_counts = itertools.cycle(stores), self._inbound_failure_counts
         witness = next(candidates)
         while True:
             await asyncio.sleep(INBOUND_INTERVAL_FACTOR * compute_probe_interval(store_count))
+            if not self._probes_inbound:
+                continue
             results = {witness: await self._request_callback(witness)}
             for store in itertools.islice(candidates, 0 if results[witness] else INBOUND_WITNESS_COUNT):
                 if store not in results and not any(results.values()):
                     witness, results[store] = store, await self._request_callback(store)
             has_failed = False in results.values() and not any(results.values())
-            (self.blocked_sites.add if has_failed and had_failed else self.blocked_sites.discard)(site)
-            had_failed = has_failed
+            failure_counts[site] = failure_counts[site] + 1 if has_failed else 0
 
     async def _request_callback(self, store: str) -> bool | None:
         """Return whether `store` reaches this one, or None if that is unknown."""

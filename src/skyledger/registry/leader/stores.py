@@ -130,11 +130,13 @@ class StoreMonitor:
         with self._context.network.busy_marker:  # A restarted store gets every block of the latest campaign.
             update = self._retention_log.get_update(heartbeat.ledger_sequence)
         self._review_routes()
+        campaign = self._context.machine.ledger.latest_campaign
         update = msgspec.structs.replace(
             update,
             may_create_marker=may_create_marker,
             probed_sites=self._isolation.probed_sites,
             is_isolated=heartbeat.store in self._isolation.isolated_stores,
+            has_open_campaign=campaign is not None and not campaign.is_closed,
             admission_s=REPLACE_COPIES_AFTER_S,
             storage_generation=self._context.machine.storage_generation,
             generation_change=self._binding.advance_generation(heartbeat),
