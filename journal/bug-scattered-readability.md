@@ -1,4 +1,4 @@
-# Scattered `readable_at` idles sites (2.22, open)
+# Scattered `readable_at` idled sites (2.22)
 
 **Found by** history seed 7, whose workload was then changed to avoid it ([promises](promises.md)).
 
@@ -6,4 +6,8 @@
 
 **Cause.** A donor offers only whole shards whose interior the recipient can read, so one restricted image keeps a shard at its site.
 
-**Test.** `test_idle_sites_get_jobs_if_readable_at_is_scattered` is an expected failure. No result is lost or wrong.
+**Fix.** A shard is rebalanced if the recipient can read at least half of its interior. The other images run at the donor, as borders do.
+
+**Test.** `tests/simulation/test_scattered_readability.py`.
+
+**Cost.** Those images' outputs cross a link, which the choice of the region counts. A fence, a drain and a stall still move only whole shards.

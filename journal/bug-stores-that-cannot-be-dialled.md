@@ -12,5 +12,11 @@ each store that lacks a lost file would search its whole site.
 
 **Cost.** One byte per requested file in each read. While that many stores are really down, a fetch of their files also waits for the failed relay.
 
-**Open.** `status` does not name such stores. If their own site's stores cannot dial them either, nothing can relay their files, and it names the store that fails to reach them
-(`tests/known_bugs/test_store_routes.py`).
+## `status` did not name them
+
+A caller cannot tell a firewall from a stopped store. So while a campaign is open, every 12 s (longer above 100 stores), each store asks one store of each site to call it back, and up to three more if that fails.
+After two rounds in which some answered and none got through, its leader names it. If its own site's stores cannot dial it either, it is as good as down, and files with no other holder wait.
+
+**Test.** `test_status_names_stores_that_other_stores_cannot_dial`.
+
+**Cost.** Each store keeps two more connections for each site.
