@@ -13,6 +13,7 @@ from skyledger.client import triage
 from skyledger.client.explanations import explain_exposure, explain_patch_job
 from skyledger.client.jobs import ExclusionCounts, JobsClient
 from skyledger.client.lookup import find_image_jobs
+from skyledger.client.operator import OperatorClient
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.ledger.audit_log import build_audit_log
@@ -96,6 +97,21 @@ async def test_isolated_site_pauses_itself_across_a_failover(cluster: SimulatedC
         (NORTHMOOR, "pause_local", "cooling"),
         (NORTHMOOR, "resume_local", ""),
     ]
+
+
+@pytest.mark.slow
+@simulate_cluster(registry_count=5)
+async def test_two_silent_registry_nodes_of_five_make_no_site_silent(cluster: SimulatedCluster) -> None:
+    await start_campaign(cluster)
+    for site in cluster.config.sites:
+        for host in cluster.list_hosts(site, Role.REGISTRY)[:2]:
+            host.process.pause()
+    await asyncio.sleep(10)
+    operator = OperatorClient(cluster.connect_client(LYRA, Role.OPERATOR), cluster.config)
+    client = await JobsClient.connect(operator, None)
+    assert (await client.list_failures(), client.silent_sites) == ([], [])
+    for host in cluster.list_hosts(role=Role.REGISTRY):
+        host.process.resume()
 
 
 @pytest.mark.slow

@@ -48,7 +48,7 @@ class JobsClient:
         for index, site in enumerate(sites):
             try:
                 outline = await client.call_leader(
-                    GET_OUTLINE, CampaignQuery(campaign), site=site, timeout_s=SITE_TIMEOUT_S
+                    GET_OUTLINE, CampaignQuery(campaign), site=site, timeout_s=SITE_TIMEOUT_S, is_hedged=True
                 )
                 return cls(client, outline, sites[index:])
             except RpcError as error:
@@ -144,7 +144,9 @@ class JobsClient:
     ) -> list[tuple[str, ReplyT]]:
         async def call_site(site: str) -> list[ReplyT]:
             try:
-                return await self.client.call_leader(method, request, site=site, timeout_s=SITE_TIMEOUT_S)
+                return await self.client.call_leader(
+                    method, request, site=site, timeout_s=SITE_TIMEOUT_S, is_hedged=True
+                )
             except RpcError as error:
                 # A site that was cut off before the submission does not know the campaign.
                 if error.code not in (*RETRYABLE_CODES, ErrorCode.NOT_FOUND):

@@ -101,11 +101,15 @@ class OperatorClient:
         site: str | None = None,
         timeout_s: float = LEADER_TIMEOUT_S,
         call_timeout_s: float | None = None,
+        is_hedged: bool = False,
     ) -> ReplyT:
-        """Call the leader of `site`, by default the operator's. An invalid request raises `InputError`."""
+        """Call the leader of `site`, by default the operator's. An invalid request raises `InputError`.
+
+        `is_hedged` is for a query whose `timeout_s` is too short to try a silent minority in turn.
+        """
         leader = self._registries[site or self.site]
         try:
-            if method.name == operator.GET_STATUS.name:
+            if is_hedged:
                 return await leader.call_hedged(method, request, timeout_s=timeout_s)
             return await leader.call(method, request, timeout_s=timeout_s, call_timeout_s=call_timeout_s)
         except RpcError as error:
@@ -252,7 +256,9 @@ class OperatorClient:
         return current.version
 
     async def get_status(self, campaign: str | None = None, *, timeout_s: float = LEADER_TIMEOUT_S) -> Status:
-        return await self.call_leader(operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s)
+        return await self.call_leader(
+            operator.GET_STATUS, CampaignQuery(campaign), timeout_s=timeout_s, is_hedged=True
+        )
 
     async def get_outline(self, campaign: str | None = None) -> CampaignOutline:
         return await self.call_leader(operator.GET_OUTLINE, CampaignQuery(campaign))
