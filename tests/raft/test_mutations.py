@@ -64,7 +64,7 @@ def drop_snapshot_nonces(self, snapshot):
 def promote_without_nonce(self):
     if self.state.status is Status.VOTER or self.follower is None:
         return False
-    return self.state.log.durable_index >= self.follower._leader_commit_index
+    return self.state.log.durable_index >= self.follower.leader_commit_index
 
 
 def promote_before_commit(self):

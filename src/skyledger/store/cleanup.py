@@ -12,7 +12,7 @@ from skyledger.store.concurrency import split_batches
 from skyledger.store.inventory import Inventory
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.receiver import FileReceiver
-from skyledger.system.clock import wait_for_event
+from skyledger.system.clock import get_time, wait_for_event
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import SkyledgerError
 
@@ -26,6 +26,8 @@ SWEEP_INTERVAL_S = 10.0
 SWEEP_PAUSE_S = 0.02  # After each manifest.
 MAX_RETRIED_BLOCKS = 256  # In each `SWEEP_INTERVAL_S`.
 FAILED_SWEEP_PAUSE_S = 1.0  # A search for an absent manifest involves every store of the site.
+# After a longer silence, a restored registry may have had several leaders and passed the table's sequence.
+MAX_FAILOVER_S = 60.0
 
 
 class Cleaner:
@@ -37,21 +39,32 @@ class Cleaner:
         # The superseded campaigns whose blocks are not yet in `_changed_blocks`.
         self._superseded_campaigns: set[str] = set()
         self._has_changes = asyncio.Event()
+        self._leader_token, self._updated_at = 0, 0.0
         self.failure: str | None = None  # Set while a block's cleanup fails repeatedly.
 
     def apply_update(self, update: RetentionUpdate) -> None:
         """Refuse files at once. Deletion follows in the background, so that it never delays a heartbeat."""
-        if self._inventory.retention.may_have_undone_facts(update):
+        if self._may_have_undone_facts(update):
             # As after a restart, the next heartbeat requests all facts, and the registry checks the copies.
             self._inventory.retention.clear()
             self._inventory.request_repair()
             return
+        self._leader_token, self._updated_at = update.leader_token, get_time()
         if not self._inventory.retention.apply_update(update):
             return
         blocks = [(retention.campaign, retention.block) for retention in update.blocks]
         self._superseded_campaigns.update(summary.campaign for summary in update.superseded_campaigns)
         if blocks or update.superseded_campaigns:
             self._schedule_cleanup(blocks)
+
+    def _may_have_undone_facts(self, update: RetentionUpdate) -> bool:
+        """Whether the sender of `update` may have another history of the ledger, as after a restore."""
+        table = self._inventory.retention
+        if not table.is_loaded or update.leader_token == self._leader_token:
+            return False
+        return (
+            update.initial_sequence < table.ledger_sequence or get_time() - self._updated_at > MAX_FAILOVER_S
+        )
 
     def _schedule_cleanup(self, blocks: list[BlockKey]) -> None:
         self._inventory.schedule_sweeps(blocks)

@@ -18,10 +18,7 @@ from skyledger.protocol.storage import (
     Retention,
     RetentionUpdate,
 )
-from skyledger.system.clock import get_time
 
-# After a longer silence, a restored registry may have had several leaders and passed the table's sequence.
-MAX_FAILOVER_S = 60.0
 _DROPPED_KINDS = (FileKind.INPUT, FileKind.INTERMEDIATE)
 
 
@@ -44,8 +41,6 @@ class _SupersededCampaign:
 
 class RetentionTable:
     def __init__(self) -> None:
-        self._leader_token = 0
-        self._updated_at = 0.0
         self.clear()
 
     def clear(self) -> None:
@@ -56,17 +51,9 @@ class RetentionTable:
         self._superseded_campaigns: dict[str, _SupersededCampaign] = {}
         self._requested_blocks: dict[BlockKey, None] = {}
 
-    def may_have_undone_facts(self, update: RetentionUpdate) -> bool:
-        """Whether the sender of `update` may have another history of the ledger, as after a restore."""
-        if not self.is_loaded or update.leader_token == self._leader_token:
-            return False
-        return (
-            update.initial_sequence < self.ledger_sequence or get_time() - self._updated_at > MAX_FAILOVER_S
-        )
-
     def apply_update(self, update: RetentionUpdate) -> bool:
         """Return whether `update` was applied. A leader that lags behind the table changes nothing."""
-        self.is_loaded, self._leader_token, self._updated_at = True, update.leader_token, get_time()
+        self.is_loaded = True
         if update.ledger_sequence < self.ledger_sequence:
             return False
         self.ledger_sequence = update.ledger_sequence
