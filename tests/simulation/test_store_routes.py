@@ -5,13 +5,15 @@ import itertools
 
 import pytest
 
+from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.protocol.control import DrainSite
 from skyledger.protocol.problems import ProblemKind
 from skyledger.registry.leader.store_isolation import StoreIsolation
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.network import Cut
 from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN
 
 
 async def list_link_problems(cluster: SimulatedCluster) -> list[str]:
@@ -97,3 +99,41 @@ def test_status_names_stores_that_other_stores_cannot_dial(sites, has_finite_cap
         assert not await list_link_problems(cluster)
 
     run_script()
+
+
+def cut_store_links(cluster: SimulatedCluster, site: str, other_sites: list[str]) -> None:
+    for source, target in itertools.product(
+        cluster.list_hosts(site, Role.STORE), cluster.list_hosts(role=Role.STORE)
+    ):
+        if target.site in other_sites:
+            cluster.fabric.cut_node_link(source.name, target.name)
+
+
+@pytest.mark.slow
+@simulate_cluster(shares=ONLY_LYRA, policy=Policy(), worker_count=0)
+async def test_drained_site_takes_offers_if_the_third_has_no_store_routes(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.operators[NORTHMOOR].commit_action(None, DrainSite(NORTHMOOR))
+    cut_store_links(cluster, WESTHAVEN, [LYRA, NORTHMOOR])
+    cluster.add_worker(LYRA, 4)
+    await asyncio.sleep(45)
+    await cluster.wait_for_acceptance()
+
+
+@pytest.mark.slow
+@simulate_cluster(pipeline={"job_seconds": 0.1}, has_finite_capacity=True)
+async def test_drain_waits_while_the_site_relays_for_the_other_sites_stores(
+    cluster: SimulatedCluster,
+) -> None:
+    cut_store_links(cluster, LYRA, [WESTHAVEN])
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(10)
+    await cluster.operators[NORTHMOOR].commit_action(None, DrainSite(NORTHMOOR))
+    await asyncio.sleep(15)
+    site = (await cluster.operators[LYRA].get_status()).sites[NORTHMOOR]
+    assert site.drain == "draining" and all("no direct link" in item for item in site.drain_blockers)
+    assert ["third site relays" in cause for cause in await list_link_problems(cluster)] == [True]
+    cluster.fabric.heal_all()
+    await asyncio.sleep(15)
+    assert (await cluster.operators[LYRA].get_status()).sites[NORTHMOOR].drain == "drained"

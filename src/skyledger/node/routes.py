@@ -6,7 +6,7 @@ from functools import partial
 from typing import NamedTuple
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.net.rpc import SINGLE_USE_LANE, ErrorCode, Identity, Network, RpcError
+from skyledger.net.rpc import CONTROL_LANE, SINGLE_USE_LANE, ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.leadership import (
     PING_PADDED,
     PING_REGISTRY,
@@ -69,10 +69,14 @@ def register_probe_handler(cluster: ClusterConfig, network: Network) -> None:
 
     async def probe_stores(_caller: Identity, probe: StoreProbe) -> bool | None:
         """One route suffices, so a healthy site opens one connection."""
-        probe_target = partial(probe_route, network, probe.source)
+        probe_target = partial(
+            _probe_direct_route if probe.needs_direct_route else probe_route, network, probe.source
+        )
         results = [await probe_target(target) for target in probe.targets[:1]]
         if not any(results):
             results += await gather_results(map(probe_target, probe.targets[1:]))
+        if probe.needs_direct_route:
+            return any(results) or (False if False in results else None)
         return any(results) or (None if None in results else False)
 
     network.register_handler(PROBE_ROUTE, ping_caller)
@@ -109,6 +113,12 @@ async def probe_route(network: Network, node: str, target: str) -> bool | None:
         return await network.call(target, PROBE_ROUTE, node, timeout_s=PROBE_TIMEOUT_S)
     except RpcError as error:
         return _classify_error(error)
+
+
+async def _probe_direct_route(network: Network, node: str, target: str) -> bool | None:
+    """Return whether `node` reaches `target` without a relay, or None if it does not reach it."""
+    is_reachable = await probe_route(network, node, target)
+    return not network.is_rerouted(target, CONTROL_LANE) if is_reachable else None
 
 
 async def probe_connection(network: Network, node: str, target: str) -> bool | None:

@@ -35,6 +35,7 @@ class ConnectionProbe(Message, frozen=True):
 class StoreProbe(Message, frozen=True):
     source: str  # The store that receives this request.
     targets: list[str]  # Stores of other sites.
+    needs_direct_route: bool = False  # The reply is then False only if every working route is relayed.
 
 
 class Handover(Message, frozen=True):

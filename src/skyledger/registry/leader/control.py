@@ -41,9 +41,8 @@ class Controller:
         return await self._receiver.receive_offer(caller, offer)
 
     def _can_hold_copies(self, site: str) -> bool:
-        store_count = self._peers.get_reports()[site].report.capacity.store_count
         return (
             self._peers.is_connected(site)
             and site not in self._context.machine.ledger.out_of_service_sites
-            and store_count >= self._context.cluster.get_pack_copies(site)
+            and self._peers.get_reports()[site].report.capacity.can_hand_off
         )

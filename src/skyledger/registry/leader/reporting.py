@@ -101,7 +101,7 @@ class Reporter:
             slow_transfers=self._receiver.list_slow_transfers(),
             link_mbit_s=context.cluster.get_link_caps(context.site),
             missing_blocks=self._auditor.serialize_missing_blocks(),
-            routes={site: self._peers.get_route(site) for site in context.other_sites},
+            routes={site: self._store_routes.get_route(site) for site in context.other_sites},
             relayed_bytes=relayed_bytes,
             repair_block_count=self._auditor.count_pending_blocks(),
             degraded_blocks=self._auditor.serialize_degraded_blocks(),

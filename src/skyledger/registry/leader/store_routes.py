@@ -1,4 +1,4 @@
-"""Detects that the site's stores are cut off from both other sites, although its registry is not."""
+"""Detects that the site's stores are cut off or need a relay, although its registry does not."""
 
 import itertools
 import math
@@ -7,6 +7,7 @@ from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.protocol.leadership import PROBE_STORES, StoreProbe
+from skyledger.protocol.operator import Route
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.fence_timer import FenceTimer
 from skyledger.registry.leader.context import LeaderContext, attempt_step
@@ -34,10 +35,13 @@ class StoreRouteMonitor:
         self._timer = FenceTimer(0.0)
         self._lacks_route = False  # According to the latest probe with a result.
         self._succeeded_at = -math.inf
+        self._relayed_sites: set[str] = set()
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
         self._context.run_on_events(self._probe_next_store)
+        for site in self._context.other_sites:
+            self._context.run_on_events(partial(self._probe_direct_route, site))
         self._peers.reports_received.add_callback(self._advance_timer)
 
     @property
@@ -48,6 +52,25 @@ class StoreRouteMonitor:
     @property
     def is_isolated(self) -> bool:
         return self._timer.silent_s > ISOLATION_TIMEOUT_S
+
+    def get_route(self, site: str) -> Route:
+        """Return the worse of the registry's and the stores' routes to `site`."""
+        route = self._peers.get_route(site)
+        return "relayed" if route == "direct" and site in self._relayed_sites else route
+
+    async def _probe_direct_route(self, site: str) -> float:
+        """Run without a campaign too, because a drain of the relaying site must wait."""
+        targets = self._context.cluster.list_nodes(site, Role.STORE)[:TARGETS_PER_SITE]
+        call = partial(self._context.network.call, timeout_s=CALL_TIMEOUT_S)
+        results = []
+        for store in self._sources[:TARGETS_PER_SITE] if self._peers.get_route(site) == "direct" else ():
+            probe = StoreProbe(store, targets, needs_direct_route=True)
+            results.append(await attempt_step(call, store, PROBE_STORES, probe))
+            if results[-1]:
+                break
+        is_relayed = False in results and not any(results) and self._peers.get_route(site) == "direct"
+        (self._relayed_sites.add if is_relayed else self._relayed_sites.discard)(site)
+        return PROBE_INTERVAL_S
 
     async def _probe_next_store(self) -> float:
         """Ask the store that last had a route. The site lacks one only if all its stores do."""
