@@ -1,11 +1,12 @@
 """A worker notices each change to the software that a stage uses or searches for, and no other (R19)."""
 
 import os
+import shutil
 import time
 
 import pytest
 
-from skyledger.pipeline.environment import digests
+from skyledger.pipeline.environment import digests, removals
 from tests.pipeline.test_data_files import block_mount  # noqa: F401
 from tests.pipeline.test_environment import (
     FUNCTION,
@@ -162,3 +163,92 @@ def test_mount_that_hangs_after_the_load_does_not_block_the_checks(installation,
     assert time.monotonic() - started_at < 5
     installation.write_files({"bin/fit": SHELL})
     assert environment.detect_change()
+
+
+def add_and_remove_files(installation, files):
+    installation.write_files(files)
+    for name in files:
+        (installation.root / name).unlink()
+        if name.count("/") > 1:
+            shutil.rmtree((installation.root / name).parent)
+
+
+def hide_events(monkeypatch):
+    """inotify does not report the changes of a shared filesystem's other clients."""
+    monkeypatch.setattr("skyledger.system.inotify.Inotify.read_events", lambda _: iter(()))
+
+
+def measure_with_old_directories(installation, stage):
+    """A change within the resolution of timestamps would leave a directory's times equal."""
+    for path in installation.root.iterdir():
+        os.utime(path, (time.time() - 60,) * 2)
+    return installation.measure_stage(stage)
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+@pytest.mark.parametrize(
+    "name", ["program", "shadow of a library's program", "module", "package", "editable installation"]
+)
+def test_software_that_is_removed_before_the_next_check_is_a_change(
+    installation, monkeypatch, name, is_remote
+):
+    stage, files, later_files = INSTALLATIONS[name]
+    installation.write_files(files)
+    environment = measure_with_old_directories(installation, stage)
+    if is_remote:
+        hide_events(monkeypatch)
+    assert not environment.detect_change()
+    add_and_remove_files(installation, later_files)
+    assert environment.detect_change() and environment.changed_path
+
+
+def test_search_directory_that_exists_briefly_is_a_change(installation, monkeypatch):
+    monkeypatch.setenv("PATH", f"{installation.root}/opt/bin:{os.environ['PATH']}")
+    environment = installation.measure_stage({"command": ["cat"]})
+    installation.write_files({"opt/bin/cat": SHELL})
+    shutil.rmtree(installation.root / "opt")
+    assert environment.detect_change()
+
+
+def test_search_directory_that_is_briefly_another_is_a_change(installation, monkeypatch):
+    installation.write_files({"opt/1/other": SHELL, "opt/2/cat": SHELL})
+    (link := installation.root / "opt/current").symlink_to("1")
+    monkeypatch.setenv("PATH", f"{link}:{os.environ['PATH']}")
+    environment = installation.measure_stage({"command": ["cat"]})
+    link.rename(backup := link.with_name("backup"))
+    link.symlink_to("2")
+    backup.replace(link)
+    assert environment.detect_change()
+
+
+def test_temporary_files_are_no_change(installation, monkeypatch):
+    installation.write_files(build_stage_file("import gains, subprocess\nsubprocess.run(['cat', 'work'])"))
+    environment = measure_with_old_directories(installation, FUNCTION)
+    add_and_remove_files(installation, dict.fromkeys(["bin/sed1", "lib/work.txt", "pipeline/work/1"], ""))
+    assert not environment.detect_change()
+    assert not environment.detect_change()
+    hide_events(monkeypatch)
+    add_and_remove_files(installation, {"pipeline/lock": ""})
+    installation.write_files({"bin/other": SHELL, "lib/other.py": ""})
+    assert not environment.detect_change()
+
+
+def test_temporary_files_of_other_machines_do_not_discard_every_load(installation, monkeypatch):
+    hide_events(monkeypatch)
+    monkeypatch.setattr(removals, "MAX_UNEXPLAINED_CHANGES", 1)
+    for is_change in (True, False):
+        environment = measure_with_old_directories(installation, {"command": ["cat"]})
+        add_and_remove_files(installation, {"bin/lock": ""})
+        assert environment.detect_change() == is_change
+
+
+@pytest.mark.parametrize("change_file", [lambda path: path.write_text("GAIN = 20"), rename_and_restore])
+def test_edit_inside_a_large_distribution_is_a_change_at_once(installation, monkeypatch, change_file):
+    monkeypatch.setattr(digests, "MAX_SMALL_LIBRARY_FILES", 1)
+    installation.install_distribution("fit", {"fit/__init__.py": "", "fit/values.py": "GAIN = 1"})
+    installation.write_files(build_stage_file("import fit"))
+    environment = installation.measure_stage(FUNCTION)
+    installation.write_files({"lib/fit/__pycache__/values.cpython-311.pyc": ""})
+    assert not environment.detect_change()
+    change_file(installation.root / "lib/fit/values.py")
+    assert environment.detect_change() and environment.changed_path

@@ -1,9 +1,12 @@
 """An attempt counts only if its software has not changed since the load (R19)."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
+from skyledger.system.clock import get_time
+from skyledger.worker import outbox
 from tests.simulation.loop import run_simulation
 from tests.worker.site import IMAGE_BLOCK
 
@@ -69,3 +72,16 @@ def test_load_waits_for_a_removed_file_until_a_timeout(install_pipeline, program
     monkeypatch.setattr("skyledger.pipeline.environment.digests.Environment.needs_check", lambda *_: True)
     site = install_pipeline(SOURCE.format(path=program))
     run_simulation(remove_program())
+
+
+def test_deliveries_share_only_a_check_that_starts_after_their_attempts():
+    async def run_checks():
+        check = outbox._SoftwareCheck()
+        environment = Mock(has_large_library=True, detect_change=Mock())
+        await check.run_after(environment, started_at := get_time())
+        await asyncio.sleep(0.1)
+        await asyncio.gather(*(check.run_after(environment, get_time()) for _ in range(5)))
+        assert environment.detect_change.call_count == 2
+        assert get_time() - started_at == pytest.approx(outbox.LARGE_LIBRARY_CHECK_INTERVAL_S, abs=0.05)
+
+    run_simulation(run_checks())

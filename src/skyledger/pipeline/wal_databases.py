@@ -1,19 +1,15 @@
 """Distinguishes the files that readers of a SQLite database in WAL mode create from changes to a pipeline."""
 
 import contextlib
-import ctypes
-import io
 import os
-import struct
 import threading
-import weakref
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
+from skyledger.system.inotify import EntryEvent, Inotify
+
 _SQLITE_MAGIC = b"SQLite format 3\0"
 _SQLITE_WAL_VERSIONS = b"\2\2"  # Bytes 18 and 19 of the header.
-_ENTRY_EVENTS = 0x3C0  # IN_MOVED_FROM, IN_MOVED_TO, IN_CREATE and IN_DELETE.
-_EVENT_HEADER = struct.Struct("iIII")  # The watch descriptor, mask, cookie and name length.
 
 
 def is_wal_database(path: Path) -> bool:
@@ -54,14 +50,10 @@ class ReaderMonitor:
         self._reader_paths = {Path(f"{path}{suffix}") for path in databases for suffix in ("-wal", "-shm")}
         self._directories: dict[int, set[Path]] = {}  # By watch descriptor, until another entry changes.
         self._read_descriptors: set[int] = set()  # Those with an event of a reader.
-        self._lock, self._events = threading.Lock(), None
-        libc = ctypes.CDLL(None)
-        if databases and (descriptor := libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)) >= 0:
-            self._events = io.FileIO(descriptor)
-            weakref.finalize(self, self._events.close)
-            for directory in {path.parent for path in databases}:
-                if (watch := libc.inotify_add_watch(descriptor, bytes(directory), _ENTRY_EVENTS)) >= 0:
-                    self._directories.setdefault(watch, set()).add(directory)
+        self._lock, self._inotify = threading.Lock(), Inotify() if databases else None
+        for directory in {path.parent for path in databases}:
+            if self._inotify and (watch := self._inotify.add_watch(directory)) is not None:
+                self._directories.setdefault(watch, set()).add(directory)
 
     def has_logged_write(self) -> bool:
         """A write changes only the log, until a checkpoint."""
@@ -70,17 +62,14 @@ class ReaderMonitor:
     def is_changed_only_by_readers(self, directory: Path) -> bool:
         """Return whether this machine's readers, and nothing else on it, have changed `directory`."""
         with self._lock:
-            while self._events and (data := self._events.read(1 << 16)):
-                self._apply_events(io.BytesIO(data))
+            for event in self._inotify.read_events() if self._inotify else ():
+                self._apply_event(event)
             return any(directory in self._directories.get(watch, ()) for watch in self._read_descriptors)
 
-    def _apply_events(self, stream: io.BytesIO) -> None:
-        while header := stream.read(_EVENT_HEADER.size):
-            watch, _, _, length = _EVENT_HEADER.unpack(header)
-            name = os.fsdecode(stream.read(length).rstrip(b"\0"))
-            if watch < 0:  # The queue has overflowed.
-                self._directories.clear()
-            elif any(path / name in self._reader_paths for path in self._directories.get(watch, ())):
-                self._read_descriptors.add(watch)
-            elif name != "__pycache__":
-                self._directories.pop(watch, None)
+    def _apply_event(self, event: EntryEvent) -> None:
+        if event.watch < 0:
+            self._directories.clear()
+        elif any(path / event.name in self._reader_paths for path in self._directories.get(event.watch, ())):
+            self._read_descriptors.add(event.watch)
+        elif event.name != "__pycache__":
+            self._directories.pop(event.watch, None)

@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
+from weakref import WeakKeyDictionary
 
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import FRONT_END_LANE, ErrorCode, RpcError
@@ -52,6 +54,7 @@ LEADER_TIMEOUT_S = 3.0
 STALL_FAILURE_COUNT = 4
 STALL_HEARTBEAT_COUNT = 10
 MIN_RETRY_DELAY_S = 0.05
+LARGE_LIBRARY_CHECK_INTERVAL_S = 0.5  # Such a check reads the status of thousands of files.
 
 # Block, epoch, environment, and digests of the input manifests and pipeline.
 _BufferKey = tuple[int, int, Environment | None, bytes, bytes]
@@ -80,6 +83,25 @@ class _Delivery:
             self.problem = format_failure(f"{self.description} fails: {error}")
 
 
+class _SoftwareCheck:
+    """Lets the deliveries of one environment share its checks."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._started_at = -math.inf
+
+    async def run_after(self, environment: Environment, ended_at: float) -> None:
+        """Return once a check that started after `ended_at` has finished."""
+        async with self._lock:
+            if self._started_at > ended_at:
+                return
+            delay_s = self._started_at + LARGE_LIBRARY_CHECK_INTERVAL_S - get_time()
+            if environment.has_large_library and delay_s > 0:
+                await asyncio.sleep(delay_s)
+            self._started_at = get_time()
+            await asyncio.to_thread(environment.detect_change)
+
+
 class Outbox:
     def __init__(
         self, context: WorkerContext, plan_file: FileRef, leases: LeaseTable, meter: FetchMeter
@@ -93,6 +115,7 @@ class Outbox:
         self._buffers: dict[_BufferKey, tuple[CompletionBuffer, asyncio.TimerHandle]] = {}
         self._flushed_buffers = asyncio.Queue[tuple[CompletionBuffer, bytes, float]]()
         self._deliveries: list[_Delivery] = []
+        self._software_checks: WeakKeyDictionary[Environment, _SoftwareCheck] = WeakKeyDictionary()
         self._failures: deque[FailedJobs] = deque()
         self._cancelled_seconds = 0.0
         self._has_unsuccessful_work = asyncio.Event()
@@ -194,10 +217,12 @@ class Outbox:
         while True:
             await self._process_buffer(*await self._flushed_buffers.get())
 
-    async def _verify_environment(self, environment: Environment | None) -> bool:
-        """Return whether the attempts that have ended in `environment` count (R19)."""
+    async def _verify_environment(self, environment: Environment | None, ended_at: float) -> bool:
+        """Return whether the attempts in `environment` that had ended by `ended_at` count (R19)."""
         if environment and environment.is_watched:
-            await asyncio.to_thread(environment.detect_change)
+            await self._software_checks.setdefault(environment, _SoftwareCheck()).run_after(
+                environment, ended_at
+            )
             if environment.changed_path:
                 self._context.faults.suspend_worker(
                     f"attempts were discarded, because the software {environment.changed_path} was "
@@ -210,7 +235,7 @@ class Outbox:
     async def _process_buffer(
         self, buffer: CompletionBuffer, pipeline_digest: bytes, flushed_at: float
     ) -> None:
-        if await self._verify_environment(buffer.environment):
+        if await self._verify_environment(buffer.environment, flushed_at):
             await self._deliver_buffer(buffer, pipeline_digest, flushed_at)
         else:
             self.add_cancelled_seconds(buffer.slot_seconds)
@@ -275,7 +300,9 @@ class Outbox:
             if not self._failures:
                 self._has_unsuccessful_work.clear()
             environments = dict.fromkeys(item.lease.environment for item in items)
-            intact_environments = [item for item in environments if await self._verify_environment(item)]
+            intact_environments = [
+                item for item in environments if await self._verify_environment(item, get_time())
+            ]
             counted = [item for item in items if item.lease.environment in intact_environments]
             self._cancelled_seconds += sum(
                 item.failure.slot_seconds

@@ -86,7 +86,8 @@ class VersionTracker:
         return [
             environment
             for environment in list(self._environments)
-            if environment.needs_check(max_age_s) and await asyncio.to_thread(environment.detect_change)
+            if environment.needs_check(max_age_s)
+            and await asyncio.to_thread(environment.detect_change, is_periodic=True)
         ]
 
     def _is_allowed(self, spec: PipelineSpec) -> bool:

@@ -34,8 +34,8 @@ from skyledger.system.file_versions import FileSnapshot, read_file_version
 
 logger = logging.getLogger(__name__)
 
-# Each completion checks every file but those of a large installed distribution, which are checked at this
-# interval. Every installer replaces the distribution's RECORD, which each completion checks too.
+# Periodic checks read the files of a large installed distribution only at this interval, but its RECORD,
+# which every installer replaces, each time. The check before a completion reads all files.
 FULL_CHECK_INTERVAL_S = 10.0
 MAX_SMALL_LIBRARY_FILES = 256
 # A declared environment stands for the operating system's programs and shared libraries.
@@ -71,8 +71,12 @@ class Environment:
                 file.path for file in group if not (is_large or file.sha256) or not file.name
             )
         self.snapshot = FileSnapshot((file.path for file in files), ignores_ctime=True)
-        self._path_snapshot = PathSnapshot(frequent_paths)
+        # A symbolic link that leads to a searched directory may briefly select another installation.
+        directories = (str(item.directory) for item in self._search_monitor.searches if item.is_installation)
+        self._path_snapshot = PathSnapshot([*frequent_paths, *filter(os.path.isdir, directories)])
         self._infrequent_paths = self.snapshot.versions.keys() - frequent_paths
+        self._infrequent_snapshot = PathSnapshot(self._infrequent_paths)
+        self.has_large_library = bool(self._infrequent_paths)
         self._data_paths = {os.path.realpath(file.path): file.path for file in files if file.is_data}
         self._code_paths = [file.path for file in files if file.name and not file.is_data]
         self.is_watched = bool(files or self._search_monitor.searches)
@@ -101,13 +105,15 @@ class Environment:
         is_stale = time.monotonic() > self._checked_at + max_age_s
         return bool(self.changed_path) or self._has_changed_data or (is_stale and self.is_watched)
 
-    def detect_change(self) -> bool:
+    def detect_change(self, *, is_periodic: bool = False) -> bool:
         """Return whether `digest` may not describe an attempt that has finished by now."""
         with self._lock:
             self._checked_at = now = time.monotonic()
             if is_full := now >= self._fully_checked_at + FULL_CHECK_INTERVAL_S:
                 self._fully_checked_at = now
-            self.changed_path = self.changed_path or self._find_changed_path(is_full=is_full)
+            self.changed_path = self.changed_path or self._find_changed_path(
+                is_full=is_full, is_periodic=is_periodic
+            )
             return bool(self.changed_path) or self._has_changed_data
 
     def read_installation(self) -> tuple[object, str | None]:
@@ -117,13 +123,15 @@ class Environment:
         versions = FileSnapshot([*self._code_paths, *map(str, new_paths)]).versions
         return versions, next((path for path, version in versions.items() if version is None), None)
 
-    def _find_changed_path(self, *, is_full: bool) -> str | None:
-        def iterate_paths() -> Iterator[str | None]:
+    def _find_changed_path(self, *, is_full: bool, is_periodic: bool) -> str | None:
+        def iterate_paths() -> Iterator[str]:
             yield from self._path_snapshot.iterate_changed_paths()
-            yield self.snapshot.find_changed_path(self._infrequent_paths) if is_full else None
+            if is_full or not is_periodic:
+                yield from self._infrequent_snapshot.iterate_changed_paths()
             yield from map(str, self._search_monitor.list_new_paths(ignores_cache=is_full))
+            yield from map(str, self._search_monitor.iterate_removed_paths())
 
-        for path in filter(None, iterate_paths()):
+        for path in iterate_paths():
             data_path = self._data_paths.get(os.path.realpath(path))
             is_written_data = data_path and self.snapshot.find_changed_path([data_path])
             if not (is_written_data and self._has_changed_data):

@@ -66,7 +66,9 @@ class SoftwareFinder:
         self.labels: set[str] = set()  # The versions of the interpreters.
         self.groups: dict[str, list[SoftwareFile]] = {}  # By the path of a program or library.
         self.variable_names: set[str] = set()  # The covered software may read these environment variables.
-        self.lookups = Lookups()
+        self.lookups = Lookups(working_directories={directory.absolute()} if directory else set())
+        with contextlib.suppress(FileNotFoundError):
+            self.lookups.working_directories.add(Path.cwd())
         self._stage = spec.stages[stage_name]
         self._parameters = spec.get_parameters(stage_name)
         self._parameter_words = references.list_words(repr(self._parameters))
@@ -178,7 +180,8 @@ class SoftwareFinder:
         if program not in self._interpreters:
             self._interpreters[program] = self._index.open_interpreter(program, search_path)
             self.labels.add(f"python {self._interpreters[program].version}")
-            self.lookups.module_directories.update(map(Path, self._interpreters[program].search_path))
+            self.lookups.interpreter_directories.update(map(Path, self._interpreters[program].search_path))
+            self.lookups.module_directories |= self.lookups.interpreter_directories
 
     def _follow_words(self) -> None:
         """One file may hold the name of a program that another file uses."""

@@ -7,11 +7,14 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from skyledger.pipeline.environment.mounts import MountTimeoutError, read_mount
 from skyledger.pipeline.environment.programs import build_name_filter, is_code_file, list_entries, list_names
+from skyledger.pipeline.environment.removals import RemovalWatch
 from skyledger.system.file_versions import FileVersion, read_file_version
+from skyledger.system.inotify import EntryEvent
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +28,8 @@ class DirectorySearch:
     list_names: Callable[[Path], Iterable[str]]  # Returns the directory's entries that the stage may use.
     is_software: Callable[[Path], bool]
     is_named: bool = False  # The directory is on no search path, so jobs may not need its mount.
+    is_installation: bool = False  # It is on the worker's search paths, and jobs do not usually write to it.
+    may_be_software: Callable[[EntryEvent], bool] | None = None  # For an entry that no longer exists.
     _version: FileVersion | None = None
     _candidates: list[Path] = field(default_factory=list)
 
@@ -53,15 +58,32 @@ class Lookups:
     plugin_groups: set[str] = field(default_factory=set)
     module_directories: set[Path] = field(default_factory=set)
     package_directories: set[Path] = field(default_factory=set)  # Those of libraries without a RECORD.
+    interpreter_directories: set[Path] = field(default_factory=set)  # A subset of `module_directories`.
+    working_directories: set[Path] = field(default_factory=set)  # Jobs may write to these.
 
     def iterate_searches(self) -> Iterator[DirectorySearch]:
+        def may_be_program(event: EntryEvent) -> bool:
+            return not event.is_directory and is_program_name(event.name)
+
         is_program_name = build_name_filter(self.program_words)
         for directory in self.program_directories if self.program_words else ():
+            is_installation = self._is_installation(directory)
             yield DirectorySearch(
-                directory, lambda path: filter(is_program_name, list_names(path)), _is_program
+                directory,
+                lambda path: filter(is_program_name, list_names(path)),
+                _is_program,
+                is_installation=is_installation,
+                may_be_software=may_be_program if is_installation else None,
             )
         for directory in self.module_directories:
-            yield DirectorySearch(directory, self._list_module_names, self._is_module)
+            is_installation = directory in self.interpreter_directories and self._is_installation(directory)
+            yield DirectorySearch(
+                directory,
+                self._list_module_names,
+                self._is_module,
+                is_installation=is_installation,
+                may_be_software=partial(self._may_be_module, is_installation=is_installation),
+            )
         for directory in self.package_directories:
             yield DirectorySearch(directory, _list_identifiers, self._is_module)
         for root in self.joined_roots:
@@ -74,6 +96,16 @@ class Lookups:
                 )
         yield from _group_paths(self.program_paths, is_code_file)
         yield from _group_paths(self.sourced_paths, os.path.isfile)
+
+    def _is_installation(self, directory: Path) -> bool:
+        return directory.is_absolute() and directory not in self.working_directories
+
+    def _may_be_module(self, event: EntryEvent, *, is_installation: bool) -> bool:
+        if not event.is_directory:
+            return event.name.endswith(_MODULE_SUFFIXES) and event.name.partition(".")[0] in self.module_names
+        name = event.name.partition("-")[0] if event.name.endswith(".dist-info") else event.name
+        # Any word of the code is in `module_names`, such as the name of a job's temporary directory.
+        return name in (self.module_names if is_installation else self.imported_names)
 
     def _list_module_names(self, directory: Path) -> Iterator[str]:
         yield from (name for name in list_names(directory) if self._adds_modules(directory / name))
@@ -126,6 +158,14 @@ class SearchMonitor:
         self.searches = list(searches)
         self.known_paths: set[Path] = set()
         self.known_paths = set(self.list_new_paths())
+        self._removal_watches = [
+            RemovalWatch(search.directory, search.may_be_software, is_installation=search.is_installation)
+            for search in self.searches
+            if search.may_be_software
+        ]
+
+    def iterate_removed_paths(self) -> Iterator[Path]:
+        return filter(None, (watch.find_removed_path(self.known_paths) for watch in self._removal_watches))
 
     def list_new_paths(self, *, ignores_cache: bool = False) -> list[Path]:
         """A directory's version misses an entry that is added within the resolution of its timestamps."""

@@ -1,0 +1,48 @@
+"""Reports the entries that this machine's processes add to directories, or remove from them."""
+
+import ctypes
+import io
+import os
+import struct
+import weakref
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+_ADDITION_MASK = 0x180  # IN_MOVED_TO and IN_CREATE.
+_REMOVAL_MASK = 0x240  # IN_MOVED_FROM and IN_DELETE.
+_DIRECTORY_MASK = 0x40000000  # IN_ISDIR.
+_EVENT_HEADER = struct.Struct("iIII")  # The watch descriptor, mask, cookie and name length.
+
+
+class EntryEvent(NamedTuple):
+    watch: int  # Negative if the queue has overflowed.
+    name: str
+    is_removal: bool
+    is_directory: bool
+
+
+class Inotify:
+    """If the user's limit of instances is exhausted, no directory can be watched."""
+
+    def __init__(self) -> None:
+        self._libc, self._file = ctypes.CDLL(None), None
+        if (descriptor := self._libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)) >= 0:
+            self._file = io.FileIO(descriptor)
+            weakref.finalize(self, self._file.close)
+
+    def add_watch(self, directory: Path) -> int | None:
+        """Return the watch descriptor, which is the same for all paths of one directory."""
+        if self._file is None:
+            return None
+        mask = _ADDITION_MASK | _REMOVAL_MASK
+        watch: int = self._libc.inotify_add_watch(self._file.fileno(), bytes(directory), mask)
+        return watch if watch >= 0 else None
+
+    def read_events(self) -> Iterator[EntryEvent]:
+        while self._file and (data := self._file.read(1 << 16)):
+            stream = io.BytesIO(data)
+            while header := stream.read(_EVENT_HEADER.size):
+                watch, mask, _, length = _EVENT_HEADER.unpack(header)
+                name = os.fsdecode(stream.read(length).rstrip(b"\0"))
+                yield EntryEvent(watch, name, bool(mask & _REMOVAL_MASK), bool(mask & _DIRECTORY_MASK))
