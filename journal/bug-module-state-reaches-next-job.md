@@ -22,7 +22,13 @@ Each child imports the pipeline itself, so its generators, threads and connectio
 | Fills a cache | 90 ms, or 125 ms if the module imports `astropy.wcs` |
 | Fills a cache, and imports `astropy.wcs` in its body | 1.5 s |
 
-A batch pays once for each call, and a shared child or `in_worker` nothing. Some objects of astropy, such as a `FITS_rec` or a composite unit, fill a cache when they are read, which counts too.
+A batch pays once for each call, and a shared child or `in_worker` nothing. Some objects of astropy, such as a `FITS_rec`, a `Time`, a `SkyCoord` or a cosmology, fill a cache when they are read, which counts too.
+
+**The first version pickled the globals.** An independent tester (a model) of that fix got two wrong releases, because pickling runs a library's code.
+`WCS.__reduce__` converted a pixel scale from arcseconds to degrees in place, and `Time.__getstate__` hid a cached array that a job had changed.
+Now an instance is read through the interpreter's descriptors (`__dict__`, slots), and its compiled base class needs a rule in `object_state.py`. Without one, as for a `WCS`, each job gets a new child.
+Reading `__dict__` also sees harmless memos, so those of paths, units, constants, tables, pandas, `enum.Flag`, `singledispatch` and `numba.njit` are omitted. The tester found two of these too.
+The time for each job is about the same. Pickling in a fork would have prevented the first bug only.
 
 **Rejected.**
 

@@ -1,6 +1,7 @@
 """R19: no job sees what an earlier job has left in the pipeline's modules."""
 
 import importlib
+import os
 import sys
 import textwrap
 
@@ -23,6 +24,10 @@ DIRECTORY = pathlib.Path(__file__).parent
 CACHED_FLAT = "import functools, numpy\n@functools.cache\ndef load_flat(): return numpy.ones(4)"
 SCALE_FLAT = "flat = load_flat(); flat *= 2; assert flat[0] == 2"
 RECORD_PID = "(DIRECTORY / f'{os.getpid()}.pid').touch()"
+FRAME = """
+import pandas as pd
+COLUMNS = {"ra": [1.0, 2.0], "band": ["g", "r"], "kind": pd.Categorical(["star", "galaxy"])}
+FRAME = pd.DataFrame(COLUMNS | {"time": pd.date_range("2026-01-01", periods=2, tz="UTC")})"""
 
 
 @pytest.fixture
@@ -83,6 +88,16 @@ def compare_state(tmp_path, monkeypatch):
         ("import stateful_helper", "stateful_helper.VALUES.append(1)"),
         ("", "import stateful_helper; stateful_helper.VALUES.append(1)"),
         ("", "os.environ['GAIN'] = '2'"),
+        ("FLATS = collections.OrderedDict(g=1, r=2)", "FLATS.move_to_end('g')"),
+        ("FLATS = collections.defaultdict(int, g=1)", "FLATS['r'] = FLATS.pop('g')"),
+        ("ROW = np.zeros(1, 'f4,f4')[0]", "ROW['f0'] = 2"),
+        ("GENERATOR = np.random.default_rng()", "GENERATOR.spawn(1)"),
+        ("GENERATOR = np.random.RandomState()", "GENERATOR.normal()"),
+        ("VALUES = pa.array([1.0])", "np.frombuffer(VALUES.buffers()[1])[0] = 2"),
+        ("class Mask(enum.Flag): BAD = 1", "Mask.BAD.count = 1"),
+        ("class Root(pathlib.PosixPath): pass\nROOT = Root()", "ROOT.count = 1"),
+        ("class Camera: __dict__ = property(lambda _: {})\nCAMERA = Camera()", "CAMERA.gain = 2"),
+        ("@functools.singledispatch\ndef scale(flux): pass", "scale.register(int, abs)"),
     ],
 )
 def test_change_is_detected(compare_state, header, statement):
@@ -104,11 +119,104 @@ def test_change_is_detected(compare_state, header, statement):
         ("class Star(typing.NamedTuple): flux: list[float]", "Star([])._asdict()"),
         ("class Step(abc.ABC):\n @property\n def name(self): return super()", "isinstance(1, Step)"),
         ("@functools.cache\ndef load(): return 1\nload()", "load()"),
+        ("class Mask(enum.IntFlag): BAD = 1; HOT = 2; EDGE = 4", "Mask.BAD | Mask.HOT, ~Mask.EDGE, Mask(8)"),
+        ("@functools.singledispatch\ndef scale(flux): pass", "scale(1)"),
+        ("ROOT = pathlib.Path('/data') / 'flats'", "str(ROOT), hash(ROOT), ROOT.parts"),
+        ("SCHEMA = pa.schema({'ra': pa.list_(pa.float32())}, {'a': 'b'})", "SCHEMA.empty_table()"),
+        ("from numpy import sqrt, mean, float32\nfrom math import sin", "sqrt(mean([sin(float32(1))]))"),
+        ("LIMITS = np.float32(1), np.dtype('f4,i2'), np.s_[1:, ...], range(3), 1j, object()", "str(LIMITS)"),
+        ("from datetime import *\nSTART = datetime.now(UTC), timedelta(1)", "hash(START)"),
+        ("import decimal, fractions\nGAINS = decimal.Decimal(1), fractions.Fraction(1)", "hash(GAINS)"),
+        ("GENERATORS = np.random.default_rng(), np.random.RandomState(), random.Random()", "pass"),
+        ("FLATS = collections.OrderedDict(g=collections.defaultdict(list))", "FLATS['g'].get(1)"),
+        ("import gzip\nwith gzip.open(DIRECTORY / 'flat.gz', 'wt') as file: pass", "pass"),
+        ("from typing import *\nfrom numpy.typing import *\nT = Optional[NDArray[TypeVar('T')]]", "pass"),
     ],
 )
 @pytest.mark.filterwarnings("ignore::ImportWarning")
 def test_reading_is_no_change(compare_state, header, statement):
     assert compare_state(header, statement) == ""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("header", "reading_statement", "changing_statement"),
+    [
+        (
+            FRAME,
+            "FRAME.loc[1, 'ra'], FRAME[FRAME.band == 'g'], FRAME.groupby('kind').size(), FRAME.time.max()",
+            "FRAME.loc[1, 'ra'] = 5",
+        ),
+        (FRAME, "FRAME.to_numpy(), FRAME.merge(FRAME, on='band'), str(FRAME)", "FRAME.loc[1, 'band'] = 'i'"),
+        (FRAME, "FRAME.query('ra > 1')", "np.asarray(FRAME.index)[0] = 5"),
+        (
+            "from astropy.constants import Constant\nC = Constant('c_test', 'c', 3, 'm/s', 0, 'test')",
+            "C.to('km/s')",
+            "np.asarray(C)[()] = 4",
+        ),
+        (f"{FRAME}.set_index('band').ra", "FRAME['g'], FRAME.sort_index()", "FRAME.index.name = 'filter'"),
+        (
+            "import astropy.units as u\nUNIT = u.arcsec / u.pix; SCALE = [0.2] * UNIT; LIMIT = 24 * u.ABmag",
+            "SCALE.to(u.deg / u.pix), UNIT.decompose(), hash(UNIT), str(SCALE), LIMIT.to(u.Jy)",
+            "SCALE[0] *= 2",
+        ),
+        (
+            "from astropy.table import Table\nSTARS = Table({'ra': [1.0, 2.0]}, units={'ra': 'deg'})",
+            "STARS['ra'].mean(), STARS[STARS['ra'] > 1], STARS[0]['ra']",
+            "STARS['ra'][0] = 5",
+        ),
+        (
+            "from astropy.time import Time\nTIMES = Time([60010.0], format='mjd'); TIMES.mjd",
+            "TIMES.mjd - 60000",
+            "TIMES.mjd[0] -= 60000",
+        ),
+        (
+            "from scipy.spatial import KDTree\nTREE = KDTree(np.eye(3))",
+            "TREE.query([0, 0, 1])",
+            "TREE.data[0, 0] = 5",
+        ),
+        (
+            "from numba.core.registry import CPUDispatcher\n@CPUDispatcher\ndef scale(flux): return 2 * flux",
+            "scale(1)",
+            "scale.py_func.gain = 2",
+        ),
+        (
+            "import pydantic\nclass Camera(pydantic.BaseModel): gain: float = 1\nCAMERA = Camera()",
+            "CAMERA.model_dump(), Camera(gain=2)",
+            "CAMERA.gain = 2",
+        ),
+    ],
+)
+def test_library_object_is_compared(compare_state, header, reading_statement, changing_statement):
+    assert compare_state(header, reading_statement) == ""
+    del sys.modules["stateful"]
+    assert compare_state(header, changing_statement).startswith("a job changed")
+
+
+@pytest.mark.slow
+def test_comparison_does_not_convert_the_units_of_a_wcs(compare_state):
+    header = """
+    from astropy.wcs import WCS
+    GRID = WCS(naxis=2)
+    GRID.wcs.ctype, GRID.wcs.cunit, GRID.wcs.cdelt = ["RA---TAN", "DEC--TAN"], ["arcsec"] * 2, [-0.2, 0.2]
+    """
+    assert compare_state(header, "assert GRID.wcs.cdelt[1] == 0.2").startswith("stateful.GRID cannot be")
+
+
+@pytest.mark.parametrize(
+    "base", ["object", "dict", "list", "set", "str", "collections.OrderedDict", "random.Random", "np.ndarray"]
+)
+def test_comparison_calls_no_method_of_an_object_or_its_class(compare_state, base):
+    header = f"""
+    def record_call(*arguments): os.environ["GAIN"] = "2"
+    class Meta(type): pass
+    class Camera({base}, metaclass=Meta): __slots__ = ["gain"]
+    CAMERA = Camera(*[4] * issubclass(Camera, np.ndarray))
+    for name in "getattribute getattr reduce reduce_ex getstate iter len hash eq repr array_finalize".split():
+        type.__setattr__(Camera, f"__{{name}}__", record_call)
+        setattr(Meta, f"__{{name}}__", record_call)
+    """
+    assert compare_state(header, "pass") == "" and os.environ["GAIN"] == "1"
 
 
 def test_change_names_its_global(compare_state):
