@@ -115,12 +115,13 @@ def test_sites_with_small_disks_finish_on_slow_links():
 
 def test_campaign_that_keeps_its_intermediates_can_use_nearly_all_space():
     async def run_script(cluster):
-        disks = LimitedDisks(cluster, LYRA, capacity_bytes := 4_500_000)
+        disks = LimitedDisks(cluster, LYRA, capacity_bytes := 8_600_000)
+        cluster.add_worker(LYRA, 8)  # The other sites have none, so no shard moves.
         await submit_small_shards(cluster)
         await cluster.wait_for_acceptance()
         assert disks.min_free_bytes < 0.1 * capacity_bytes
 
-    run_cluster(run_script, build_settings(keep_intermediates=True, shares=ONLY_LYRA))
+    run_cluster(run_script, build_settings(keep_intermediates=True, shares=ONLY_LYRA, worker_count=0))
 
 
 def test_sites_that_wait_for_space_take_over_the_inputs_of_a_lost_site():
