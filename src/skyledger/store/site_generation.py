@@ -65,7 +65,9 @@ class GenerationTracker:
             change = await self._requested_changes.get()
             try:
                 if change.previous == self._generation and await self._write_generation(change):
-                    self.written_change = change if self.is_verified else None
+                    # Rejected witnesses approve any change, even that of another rejected store.
+                    is_trusted = self.is_verified and self._monitor.mount_failure is None
+                    self.written_change = change if is_trusted else None
             except (OSError, RpcError) as error:  # The leader asks again.
                 logger.debug("cannot write generation %d: %s", change.following, error)
 

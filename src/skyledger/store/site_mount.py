@@ -122,6 +122,7 @@ class MountVerifier:
         own_side = agreeing | {self._probe.store: own_report}
         own_weight, other_weight = self._weigh_votes(own_side), self._weigh_votes(disagreeing)
         if own_weight <= other_weight:
+            self.generations.written_change = None  # It may be on a copy that only this host sees.
             self._monitor.mount_failure = (
                 f"{self._url} lacks what {', '.join(sorted(disagreeing))} just wrote, "
                 "so one side reads an old copy or a faulty cache"
