@@ -216,8 +216,10 @@ def test_confirmation_is_durable_and_a_confirmed_majority_of_one_site_suffices()
 def test_tokens_of_a_rehearsal_on_copied_data_are_not_adopted(foreign_names):
     async def run():
         rehearsal, machines = create_upgraded_machines(), create_upgraded_machines()
-        await rehearsal.start_nodes(NAMES)
-        rehearsal.cut_power(NAMES)
+        for name in NAMES:
+            write_ledger(machines, name, 1)
+            write_ledger(rehearsal, name, 1)
+        await run_nodes(rehearsal, NAMES)
         machines.disks.update({name: rehearsal.disks[name] for name in foreign_names})
         own_names = [name for name in NAMES if name not in foreign_names]
         for name in [*foreign_names, *own_names]:
@@ -229,15 +231,71 @@ def test_tokens_of_a_rehearsal_on_copied_data_are_not_adopted(foreign_names):
     run_simulation(run())
 
 
-def write_ledger(machines, name, *start_numbers):
-    """Give `name` a log with one committed entry for each of these cold starts of the whole cluster."""
+def write_ledger(machines, name, *start_numbers, last_names=NAMES):
+    """Give `name` a log with one committed entry for each cold start. Only `last_names` ran in the last."""
     entries = [
         (term, {node: 100 * number + index for index, node in enumerate(NAMES)})
         for term, number in enumerate(start_numbers, 1)
     ]
+    entries[-1] = len(entries), {node: entries[-1][1][node] for node in last_names}
     record = LogRecord(0, entries[-1][1][name], HardState(len(entries)), len(entries), 0, 0, 0, entries)
     machines.disks[name].remove_directory("ledger")
     initialize_group(machines.disks[name], "ledger", record)
+
+
+async def run_nodes(machines, names):
+    """Let `names`, whose logs have one start, record tokens and commit new nonces. Then stop them."""
+    await machines.start_nodes(names, duration_s=4)
+    machines.cut_power(names)
+    for name in names:
+        write_ledger(machines, name, 1, 2, last_names=names)
+
+
+def create_stopped_machines(is_stamped_by_earlier_build):
+    machines = create_upgraded_machines()
+    for name in NAMES:
+        write_ledger(machines, name, 1)
+    if is_stamped_by_earlier_build:
+        remove_tokens(machines)
+    return machines
+
+
+def assert_shared_tokens(machines, names):
+    assert all(read_stamp(machines.disks[name], name).cluster_tokens for name in names)
+    for first, second in itertools.combinations(names, 2):
+        assert find_mismatch(machines.disks[first], first, machines.disks[second], second) is None
+
+
+@pytest.mark.parametrize("is_stamped_by_earlier_build", [False, True])
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_two_sites_adopt_the_tokens_of_their_only_holder(has_backup, is_stamped_by_earlier_build):
+    async def run():
+        machines = create_stopped_machines(is_stamped_by_earlier_build)
+        await run_nodes(machines, NAMES[:5])
+        machines.wipe_disks([NAMES[4]])
+        if has_backup:
+            machines.disks[NAMES[4]] = create_stopped_machines(is_stamped_by_earlier_build).disks[NAMES[4]]
+        await machines.start_nodes(NAMES[3:], duration_s=12)
+        assert machines.list_started_nodes() == NAMES[3:]
+        assert_shared_tokens(machines, [name for name in NAMES if has_backup or name != NAMES[4]])
+
+    run_simulation(run())
+
+
+@pytest.mark.parametrize("is_stamped_by_earlier_build", [False, True])
+def test_quorum_with_a_restored_site_draws_no_tokens_while_a_holder_answers(is_stamped_by_earlier_build):
+    async def run():
+        machines, backup = (create_stopped_machines(is_stamped_by_earlier_build) for _ in range(2))
+        await run_nodes(machines, NAMES[:6])
+        machines.disks.update({name: backup.disks[name] for name in NAMES[3:6]})
+        await machines.start_nodes(NAMES[2:], duration_s=4)
+        assert not any(read_stamp(machines.disks[name], name).cluster_tokens for name in NAMES[3:])
+        if not is_stamped_by_earlier_build:
+            assert f"{NAMES[2]} started earlier" in machines.formations[NAMES[8]].wait_reason
+        await machines.start_nodes(NAMES[:2], duration_s=4)
+        assert_shared_tokens(machines, NAMES)
+
+    run_simulation(run())
 
 
 @pytest.mark.parametrize("own_starts", [(1,), (1, 2)])

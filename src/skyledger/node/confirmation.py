@@ -86,10 +86,16 @@ class DirectoryConfirmation:
             if tokens := self._choose_tokens(replies, matching):
                 return tokens
             self._check_peers(matching, (node for node in replies if replies[node].is_confirmed))
-            await wait_for(
+            condition = (
                 "a majority of two sites' registry nodes to confirm this upgraded directory; "
                 f"{', '.join(sorted(matching)) or 'none'} answered with the same ledger"
             )
+            if holders := self._list_possible_holders(replies):
+                condition += (
+                    f". {', '.join(holders)} started earlier, and too few nodes answer to tell whether in "
+                    "this cluster or in a rehearsal"
+                )
+            await wait_for(condition)
         return ()  # A log without entries contradicts no cluster.
 
     async def fetch_tokens(self) -> tuple[str, ...]:
@@ -137,22 +143,35 @@ class DirectoryConfirmation:
             for node, stamp in stamps.items()
             if stamp.node_token and not stamp.cluster_tokens
         }
-        for stamp in stamps.values():
-            if stamp.cluster_tokens and self._are_tokens_trusted(
-                stamp.cluster_tokens, replies, node_tokens.values()
-            ):
+        for node, stamp in stamps.items():
+            if stamp.cluster_tokens and self._are_tokens_trusted(node, replies, node_tokens.values()):
                 return stamp.cluster_tokens
-        if is_ledger_quorum(self._cluster, node_tokens):
+        if is_ledger_quorum(self._cluster, node_tokens) and not self._list_possible_holders(replies):
             return tuple(sorted({*node_tokens.values(), *nonce_tokens}))
         return ()
 
-    def _are_tokens_trusted(
-        self, tokens: tuple[str, ...], replies: Mapping[str, LedgerNonces], pending_tokens: Iterable[str]
-    ) -> bool:
-        """A minority's `tokens` may be a rehearsal's, unless they include one of `pending_tokens`.
+    def _list_possible_holders(self, replies: Mapping[str, LedgerNonces]) -> list[str]:
+        """Return the nodes whose `cluster_tokens` may be this cluster's, as no quorum disputes their log.
 
-        Those are the `node_token`s of the nodes that have no `cluster_tokens` yet.
+        A new set might not intersect theirs, because a node that is restored from a backup has a new token.
         """
+        return [
+            node
+            for node, reply in replies.items()
+            if reply.stamp.cluster_tokens
+            and not is_ledger_quorum(self._cluster, replies.keys() - _select_consistent_nodes(node, replies))
+        ]
+
+    def _are_tokens_trusted(
+        self, holder: str, replies: Mapping[str, LedgerNonces], pending_tokens: Iterable[str]
+    ) -> bool:
+        """Return whether `holder`'s `cluster_tokens` are this cluster's, and not a rehearsal's.
+
+        `pending_tokens` are the `node_token`s of the nodes that have no `cluster_tokens` yet.
+        """
+        if is_ledger_quorum(self._cluster, _select_consistent_nodes(holder, replies)):
+            return True
+        tokens = replies[holder].stamp.cluster_tokens
         holders = {
             node
             for node, reply in replies.items()
@@ -206,6 +225,18 @@ def _is_contradicted(log: LogSummary, peer: str, peer_log: LogSummary) -> bool:
         return peer_log.nonces.isdisjoint(log.committed_nonces.values())
     nonce = log.committed_nonces.get(peer)
     return nonce is not None and nonce not in peer_log.nonces | peer_log.own_nonces
+
+
+def _select_consistent_nodes(node: str, replies: Mapping[str, LedgerNonces]) -> set[str]:
+    """Return the nodes whose log can have the same history as that of `node`."""
+    log = replies[node].log
+    return {
+        peer
+        for peer, reply in replies.items()
+        if reply.log.nonces & log.nonces
+        and not _is_contradicted(log, peer, reply.log)
+        and not _is_contradicted(reply.log, node, log)
+    }
 
 
 def _select_nonce_tokens(replies: Iterable[LedgerNonces]) -> list[str]:
