@@ -10,3 +10,6 @@ so it counts only without `EQUINOX` and as a standard equinox such as 1950. A ca
 **Tests.** `tests/plan/test_stated_values.py`, `tests/tables/test_reader.py` and `tests/pipeline/test_catalog_files.py`.
 
 **Cost.** An exposure table with such a column is read once more. One whose dates in `epoch` are all exactly 1950 must rename the column.
+
+**The first version compared text**, and so refused J2000 as `2.000000000000E+03` or as an astropy `Time`, which an independent tester (a model) found. The year is now parsed.
+A column `epoch` of 1950 is still refused if the header states ICRS: the table contradicts itself if that is an equinox, and the message names the remedy.

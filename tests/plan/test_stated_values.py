@@ -38,6 +38,9 @@ def load_table(tmp_path_factory):
         ("id,RA (deg),Dec (deg)\n1,10:30:00,20:00:00\n", "states degrees"),
         ("id,RA (B1950),Dec (B1950)\n1,150,20\n", "B1950"),
         ("id,ra,dec,EQUINOX\n1,150,20,2000\n2,151,20,1950.0\n", "equinox 1950.0"),
+        ("id,ra,dec,epoch\n1,150,20,1.95e3\n2,151,20,J1950\n", "equinox 1.95e3"),
+        ("id,ra,dec,equinox\n1,150,20,33281.923\n", "equinox 33281.923"),
+        ("id,ra,dec,equinox,radesys\n1,150,20,1950,J2000\n", "equinox 1950"),
         ("id,ra,dec,radesys\n1,150,20,FK4\n", "frame 'FK4'"),
         ({"id": [1], "ra": [150], "dec": [20], "RADECSYS": ["FK5"], "equinox": [1975.0]}, "equinox 1975"),
         ("id,ra,dec,epoch\n1,150,20,B1950\n2,151,20,2000\n", "equinox B1950"),
@@ -121,6 +124,9 @@ def test_detectors_written_as_floats_keep_their_numbers(load_table, texts):
     [
         "id,ra,dec,equinox,radesys\n1,150,20,J2000,FK5\n2,151,20,2016.5,ICRS\n3,152,20,-9999,\n",
         "id,ra,dec,epoch\n1,150,20,1950.0\n2,151,20,1953.7\n3,152,20,2016\n",
+        "id,ra,dec,equinox\n1,150,20,2.000000000000E+03\n2,151,20,None\n3,152,20,ICRS\n",
+        "id,ra,dec,equinox\n1,150,20,51544.5\n2,151,20,2000-01-01T12:00:00.000\n3,152,20,2451545.0\n",
+        "id,ra,dec,radesys\n1,150,20,J2000\n2,151,20,undefined\n3,152,20,fk5\n",
         "id,RAJ2000,DEJ2000,equinox\n1,150,20,1950\n2,151,20,1950\n3,152,20,1950\n",
     ],
 )

@@ -5,14 +5,15 @@ from collections.abc import Collection, Mapping
 from itertools import zip_longest
 from typing import Any
 
-from skyledger.tables.columns import Table, clean_value
+from skyledger.tables.columns import Table, clean_value, parse_number
 
 _FRAME_KEYWORDS = ("RADESYS", "RADECSYS", "EQUINOX")
 FRAME_COLUMN_NAMES = (*_FRAME_KEYWORDS, "EPOCH")
 # EPOCH is the former name of EQUINOX, but more often a date of observation.
-_STANDARD_EQUINOX = re.compile(r"(?i)B?(1855|1875|1900|1950)(\.0*)?")
-_J2000 = re.compile(r"(?i)J?2000([.,]0*)?")
-_MISSING_VALUE = re.compile(r"-.*|0([.,]0*)?|(?i:unknown|indef)")
+_FORMER_EQUINOXES = (1855, 1875, 1900, 1950)
+# An astropy `Time` is read as a date or a modified Julian date, in any time scale.
+_J2000_DATE = re.compile(r"2000-01-01([T ].*)?|51544\.[45]\d*|2451545(\.0*)?")
+_MISSING_VALUE = re.compile(r"-.*|0([.,]0*)?([eE][-+]?\d+)?|(?i:unknown|indef|none|undefined)")
 _OTHER_FRAME = re.compile(r"(?i)[BJ]?(?<!\d)1[89]\d\d(?!\d)|FK4|galactic|ecliptic|apparent|of date")
 
 
@@ -20,7 +21,7 @@ def check_frame_keywords(*metadata: Mapping[Any, Any]) -> None:
     """The first of `metadata` with a frame applies. FITS keywords survive conversion to other formats."""
     for each in metadata:
         values = {str(key).upper(): each[key] for key in each if str(key).upper() in FRAME_COLUMN_NAMES}
-        if _STANDARD_EQUINOX.fullmatch(epoch := str(values.pop("EPOCH", "")).strip("\"' ")):
+        if _parse_year(epoch := str(values.pop("EPOCH", "")).strip("\"' ")) in _FORMER_EQUINOXES:
             values.setdefault("EQUINOX", epoch)
         if values:
             _check_frame(str(values.get("RADESYS") or values.get("RADECSYS") or ""), values.get("EQUINOX"))
@@ -46,7 +47,7 @@ def check_frame_columns(table: Table, position_names: Collection[str], *, reads_
     equinox_names, equinoxes = read_column("EQUINOX")
     if reads_epoch and not equinox_names:
         names, epochs = read_column("EPOCH")
-        if all(_STANDARD_EQUINOX.fullmatch(item) or _J2000.fullmatch(item) for item in set(epochs) - {""}):
+        if all(_parse_year(item) in (*_FORMER_EQUINOXES, 2000) for item in set(epochs) - {""}):
             equinox_names, equinoxes = names, epochs
     for frame, equinox in dict.fromkeys(zip_longest(frames, equinoxes)):
         if not _is_icrs(frame, equinox):
@@ -92,6 +93,15 @@ def _check_frame(frame: str | None, equinox: object) -> None:
 
 def _is_icrs(frame: str | None, equinox: object) -> bool:
     """FK5 at J2000 counts too, since it is within 0.03 arcseconds."""
-    is_j2000 = bool(_J2000.fullmatch(str(equinox or 2000).strip()))
+    text = str(equinox or 2000).strip().upper()
+    is_j2000 = text == "ICRS" or bool(_J2000_DATE.fullmatch(text))
+    is_j2000 |= _parse_year(text) == 2000 and not text.startswith("B")
     name = (frame or "").strip().upper()
-    return name == "ICRS" or (name in ("", "FK5", "EQ_FK5") and is_j2000)
+    return name == "ICRS" or (name in ("", "FK5", "EQ_FK5", "J2000") and is_j2000)
+
+
+def _parse_year(text: str) -> float | None:
+    try:
+        return parse_number(re.sub(r"(?i)^[BJ]", "", text))
+    except ValueError:
+        return None
