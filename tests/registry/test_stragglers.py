@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from skyledger.protocol.control import ExcludeJobs, JobSet, UpdatePipeline
 from skyledger.protocol.work import DurationSample, HeldLease
+from skyledger.registry.scheduling.stragglers import find_overdue_leases
 from tests.ledger.fixtures import I0, NORTHMOOR, PIPELINE, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
 from tests.registry.test_failures import commit_action
@@ -47,6 +48,19 @@ def test_job_that_started_late_is_no_straggler():
     assert not site.detect_stragglers()
     report_running_jobs(site, "a", lease, 1, now=80.0, last_start_s=58.0)
     assert site.detect_stragglers()
+
+
+def test_last_job_of_equal_ones_is_no_straggler_because_of_jitter():
+    site = build_site()
+    (lease,) = site.poll_work("a", 1)
+    site.poll_work("a", 1, [lease], samples=[DurationSample(I0, 40.0, 188)])
+    report_running_jobs(site, "a", lease, 1, now=44.0)
+    assert not list_overdue_leases(site, 44.0) and list_overdue_leases(site, 52.0)
+
+
+def list_overdue_leases(site, now):
+    workers, estimate_duration = site.leases.workers.values(), site.scheduler.estimate_duration
+    return list(find_overdue_leases(site.leases, workers, estimate_duration, now, is_busy=False))
 
 
 def test_no_job_is_queued_behind_late_jobs():

@@ -7,6 +7,8 @@ from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, Worker
 
 MAX_GENERATION = 3
 MIN_DELAY_S = 0.5
+# A tenth of any jobs outlive the 90th percentile, even equal ones. Their copies would start as they finish.
+MIN_LATENESS = 1.25
 # While copies displace other jobs, they start later and take a bounded share of the slots.
 BUSY_DELAY_FACTOR = 2.0
 BUSY_SLOT_SHARE = 0.05
@@ -49,7 +51,7 @@ def find_overdue_leases(
         # The first jobs to finish are the fastest, so the estimate is too low while most are unfinished.
         censoring_factor = 1 + leases.unfinished_counts[lease.is_patch] / estimate.job_count
         threshold = delay_factor * min(censoring_factor, MAX_CENSORING_FACTOR) * 2**lease.generation
-        if compute_lateness(lease, estimate, now) > threshold:
+        if compute_lateness(lease, estimate, now) > max(threshold, MIN_LATENESS):
             yield lease
 
 
