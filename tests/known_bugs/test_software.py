@@ -1,8 +1,10 @@
-"""An open bug by which a job's result counts although it may come from other software."""
+"""Open bugs by which a worker misses a change of software, or discards attempts without one."""
+
+import os
 
 import pytest
-from tests.pipeline.test_environment import SHELL, Installation
-from tests.pipeline.test_software_changes import add_and_remove_files, hide_events
+from tests.pipeline.test_environment import FUNCTION, SHELL, Installation
+from tests.pipeline.test_software_changes import add_and_remove_files, hide_events, install_table
 
 pytestmark = pytest.mark.known_bug
 
@@ -17,3 +19,21 @@ def test_other_machines_brief_shadow_during_an_unrelated_installation_is_a_chang
     add_and_remove_files(installation, {"bin/cat": SHELL})
     installation.write_files({"bin/other": SHELL})
     assert environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a hard link also sets only the ctime")
+def test_data_file_that_is_overwritten_with_equal_size_and_times_is_a_change(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    status = (path := install_table(installation, has_record=False)).stat()
+    environment = installation.measure_stage(FUNCTION)
+    path.write_text("2")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a reverted upgrade also sets only the ctime")
+def test_temporary_hard_link_to_a_program_is_no_change(tmp_path, monkeypatch):
+    environment = Installation(tmp_path, monkeypatch).measure_stage({"command": ["tool"]})
+    os.link(tmp_path / "bin/tool", link := tmp_path / "staged")
+    link.unlink()
+    assert not environment.detect_change()

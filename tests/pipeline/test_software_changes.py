@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 import time
 
 import pytest
@@ -252,3 +253,58 @@ def test_edit_inside_a_large_distribution_is_a_change_at_once(installation, monk
     assert not environment.detect_change()
     change_file(installation.root / "lib/fit/values.py")
     assert environment.detect_change() and environment.changed_path
+
+
+def install_table(installation, has_record):
+    if has_record:
+        installation.install_distribution("gains", {"gains/values.py": "", "gains/data/table.txt": "1"})
+    installation.write_files(build_stage_file("import gains"))
+    return installation.root / TABLE
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+def test_temporary_hard_link_to_a_data_file_is_no_change(installation, has_record):
+    path = install_table(installation, has_record)
+    environment = installation.measure_stage(FUNCTION)
+    os.link(path, link := installation.root / "staged.txt")
+    link.unlink()
+    path.chmod(0o644)
+    assert not environment.detect_change()
+
+
+@pytest.mark.parametrize("change_file", [lambda path: path.chmod(0o600), rename_and_restore])
+def test_new_mode_or_reverted_rename_of_a_data_file_is_a_change(installation, change_file):
+    path = install_table(installation, has_record=False)
+    environment = installation.measure_stage(FUNCTION)
+    change_file(path)
+    assert environment.detect_change() and environment.changed_path == str(path)
+
+
+def test_unchecked_inputs_exempts_a_distributions_data_but_not_its_code(installation):
+    install_table(installation, has_record=True)
+    stage = FUNCTION | {"unchecked_inputs": [f"{installation.root}/lib"]}
+    environment = installation.measure_stage(stage)
+    installation.edit_file(TABLE)
+    assert not environment.detect_change() and installation.measure_stage(stage).digest == environment.digest
+    assert installation.check_coverage(stage, LIBRARY).detect_change()
+
+
+def test_lock_directory_on_the_module_path_is_no_change(installation):
+    installation.write_files(build_stage_file("import gains\nos.mkdir('lock')"))
+    environment = measure_with_old_directories(installation, FUNCTION)
+    (path := installation.root / "lib/lock").mkdir()
+    path.rmdir()
+    assert not environment.detect_change()
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+@pytest.mark.parametrize("source", ["import gains", "import other", "load_plugin('gains')"])
+def test_package_that_briefly_shadows_another_is_a_change(installation, monkeypatch, source, is_linked):
+    files = {"lib/other.py": "import gains", "overrides/README": "", "next/gains/__init__.py": ""}
+    installation.write_files(build_stage_file(source) | files)
+    monkeypatch.setattr(sys, "path", [f"{installation.root}/overrides", *sys.path])
+    environment = measure_with_old_directories(installation, FUNCTION)
+    shadow, package = installation.root / "overrides/gains", installation.root / "next/gains"
+    shadow.symlink_to(package) if is_linked else shutil.copytree(package, shadow)
+    shadow.unlink() if is_linked else shutil.rmtree(shadow)
+    assert environment.detect_change() and environment.changed_path == str(shadow)

@@ -226,7 +226,8 @@ class Outbox:
             if environment.changed_path:
                 self._context.faults.suspend_worker(
                     f"attempts were discarded, because the software {environment.changed_path} was "
-                    "installed, rewritten, renamed or given another mode after the pipeline was loaded"
+                    "installed, rewritten, renamed, hard-linked or given another mode "
+                    "after the pipeline was loaded"
                 )
                 self._context.poller.request_poll(0.0)
                 return False

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from skyledger.pipeline.directory_changes import MAX_TIMESTAMP_SKEW_NS
+from skyledger.pipeline.environment.programs import is_data_file
 from skyledger.system.file_versions import list_traversed_paths
 
 
@@ -16,6 +17,7 @@ class _PathState(NamedTuple):
     size: int
     inode: int
     modified_ns: int
+    mode: int
     changed_ns: int
     has_other_links: bool
     is_directory: bool
@@ -42,10 +44,13 @@ class PathSnapshot:
             may_be_renamed = after.changed_ns > max(
                 before.changed_ns, after.modified_ns + MAX_TIMESTAMP_SKEW_NS
             )
-        elif before[:3] != after[:3] or not (before.has_other_links or after.has_other_links):
+        elif before[:4] != after[:4]:
             return True
-        else:  # Installers that share files between environments add hard links, which set the ctime too.
+        elif before.has_other_links or after.has_other_links or is_data_file(Path(path)):
+            # A hard link sets the ctime too. Installers share files by links, and jobs link data temporarily.
             may_be_renamed = True
+        else:
+            return True
         parent = os.path.dirname(path)
         return may_be_renamed and _read_modified_ns(parent) != self._parent_times[parent]
 
@@ -70,6 +75,7 @@ def _read_state(path: str | Path) -> _PathState | None:
             status.st_size,
             status.st_ino,
             status.st_mtime_ns,
+            status.st_mode,
             status.st_ctime_ns,
             status.st_nlink > 1,
             stat.S_ISDIR(status.st_mode),

@@ -20,6 +20,7 @@ from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.mounts import MountTimeoutError
+from skyledger.pipeline.environment.programs import is_data_file
 from skyledger.pipeline.environment.searches import DirectorySearch, SearchMonitor
 from skyledger.pipeline.environment.variables import select_variables
 from skyledger.specs.pipeline import (
@@ -205,7 +206,9 @@ def _measure_stage(
 
 
 def _is_unchecked_data(file: SoftwareFile, unchecked_inputs: Iterable[str]) -> bool:
-    return file.is_data and any(map(Path(file.path).is_relative_to, unchecked_inputs))
+    """A distribution's data files count too, except its RECORD."""
+    is_listed = any(Path(file.path).is_relative_to(item) for item in unchecked_inputs)
+    return is_listed and bool(file.name) and is_data_file(Path(file.path))
 
 
 def _describe_data(

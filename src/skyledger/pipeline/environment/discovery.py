@@ -23,7 +23,7 @@ from skyledger.pipeline.environment.libraries import (
     SoftwareFile,
 )
 from skyledger.pipeline.environment.mounts import check_mounts, read_mount
-from skyledger.pipeline.environment.programs import ProgramIndex, is_code_file
+from skyledger.pipeline.environment.programs import ProgramIndex, is_code_file, is_data_file
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.searches import Lookups
 from skyledger.pipeline.environment.variables import find_variable_names, omit_login_names
@@ -310,6 +310,7 @@ class SoftwareFinder:
         own_paths = [path for path in paths if os.path.realpath(path) in self._code_paths]
         if (library := libraries.select_library(location, module_name)) is None:
             return
+        self.lookups.package_names.add(names[0])
         name, is_own = os.path.relpath(library, root), bool(paths) and own_paths == paths and not is_optional
         owners = [] if is_own else self._index.open_site_directory(root).find_owners(name)
         for path in own_paths if owners or is_optional else paths:
@@ -361,6 +362,7 @@ class SoftwareFinder:
         packages = {file.name.removesuffix("/__init__.py") for file in files}
         found = self._index.parse_library(tuple(file.path for file in files if _is_used_source(file)))
         self._add_optional_modules(name for name in found.modules if name.partition(".")[0] not in packages)
+        self.lookups.package_names |= {name.partition(".")[0] for name in found.modules}
         self._add_plugins(found.words)
         if not packages & _SELF_CONTAINED_LIBRARIES:
             self._library_words |= found.words
@@ -398,6 +400,4 @@ def _is_used_source(file: SoftwareFile) -> bool:
 
 
 def _classify_file(file: SoftwareFile) -> SoftwareFile:
-    path = Path(file.path)
-    is_code = is_code_file(path) or path.suffix in (".pyc", ".zip", ".egg", ".whl") or ".so" in path.suffixes
-    return file._replace(is_data=not is_code)
+    return file._replace(is_data=is_data_file(Path(file.path)))

@@ -14,6 +14,7 @@ from skyledger.system.process import select_job_overrides
 
 MAX_LISTED_ENTRIES = 2_000  # A larger directory holds data.
 _CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".R", ".jl", ".awk", ".jar", ".so")
+_IMPORTABLE_SUFFIXES = (".pyc", ".zip", ".egg", ".whl")
 _LIBRARY_DIRECTORIES = (
     f"{sys.prefix}/lib",
     "/usr/local/lib",
@@ -59,6 +60,10 @@ class ProgramIndex:
 def is_code_file(path: Path) -> bool:
     """Other files may be logs or outputs, which would change the digest in every campaign."""
     return os.path.isfile(path) and (path.suffix in _CODE_SUFFIXES or os.access(path, os.X_OK))
+
+
+def is_data_file(path: Path) -> bool:
+    return not (is_code_file(path) or path.suffix in _IMPORTABLE_SUFFIXES or ".so" in path.suffixes)
 
 
 def build_name_filter(words: Iterable[str]) -> Callable[[str], bool]:

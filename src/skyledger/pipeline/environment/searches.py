@@ -54,6 +54,7 @@ class Lookups:
     joined_roots: set[Path] = field(default_factory=set)
     module_names: set[str] = field(default_factory=set)
     imported_names: set[str] = field(default_factory=set)  # A subset, which may be namespace packages.
+    package_names: set[str] = field(default_factory=set)  # Those that were found, or that libraries import.
     imports_any_module: bool = False
     plugin_groups: set[str] = field(default_factory=set)
     module_directories: set[Path] = field(default_factory=set)
@@ -101,11 +102,17 @@ class Lookups:
         return directory.is_absolute() and directory not in self.working_directories
 
     def _may_be_module(self, event: EntryEvent, *, is_installation: bool) -> bool:
-        if not event.is_directory:
-            return event.name.endswith(_MODULE_SUFFIXES) and event.name.partition(".")[0] in self.module_names
-        name = event.name.partition("-")[0] if event.name.endswith(".dist-info") else event.name
+        if event.name.endswith(_MODULE_SUFFIXES):
+            return event.name.partition(".")[0] in self.module_names
+        if event.name.endswith(".dist-info"):
+            names = self.module_names if is_installation else self.imported_names
+            return event.name.partition("-")[0] in names
+        if not is_installation:
+            return event.is_directory and event.name in self.imported_names
         # Any word of the code is in `module_names`, such as the name of a job's temporary directory.
-        return name in (self.module_names if is_installation else self.imported_names)
+        # An entry that is no directory may be a symbolic link to a package.
+        is_package = event.name in self.imported_names or event.name in self.package_names
+        return is_package and event.name in self.module_names
 
     def _list_module_names(self, directory: Path) -> Iterator[str]:
         yield from (name for name in list_names(directory) if self._adds_modules(directory / name))
