@@ -13,3 +13,8 @@ and its timestamps are disregarded only if all events are those of readers. A `-
 
 **Cost.** One inotify instance for each load of such a pipeline. Once local jobs have read the database, another machine's brief entry in that directory goes unnoticed.
 Attempts are still discarded, with a message that names two remedies, if only other machines read it, if inotify is unavailable, or after about 4,000 connections between two checks.
+
+**Second round.** An independent tester (a model) of the code digest updated a database that `files` lists by itself, while jobs had it open. The update stayed in the log,
+where later jobs read it, and the mixed release verified. 8131c54 has this bug. Only whole directories' logs were compared; the digest now covers a log with contents beside
+any covered database, or beside a link's target (`find_logs`). Test: `test_logged_write_to_a_listed_database_is_a_change`.
+Cost: two calls of `stat` for each covered file in each search, and one `open` at the load. A site's copy needs the same log, or a checkpoint before `submit`.

@@ -268,3 +268,22 @@ def test_sqlite_reader_is_no_change_and_hides_none(tmp_path, is_open, change):
             connection.close()
         with pytest.raises(CodeMismatchError) if change else contextlib.nullcontext():
             code.verify_digest()
+
+
+@pytest.mark.parametrize("name", ["config/gains.db", "link.db"])
+def test_logged_write_to_a_listed_database_is_a_change(tmp_path, name):
+    (path := tmp_path / "config/gains.db").parent.mkdir()
+    (tmp_path / "link.db").symlink_to(path)
+    with contextlib.closing(sqlite3.connect(path)) as writer:
+        writer.executescript("pragma journal_mode=wal; create table gains as select 2 as gain")
+    code = verify_code(spec := pin_stage(tmp_path, SCRIPT | {"files": (name,)}, ""), tmp_path)
+    time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
+    with contextlib.closing(sqlite3.connect(tmp_path / name)) as connection:
+        assert connection.execute("select * from gains").fetchall() == [(2,)]
+        code.verify_digest()
+        connection.executescript("update gains set gain = 3")
+        with pytest.raises(CodeMismatchError, match="wal_checkpoint"):
+            code.verify_digest()
+        with pytest.raises(CodeMismatchError, match="wal_checkpoint"):
+            verify_code(spec, tmp_path)
+        assert verify_code(pin_stage(tmp_path, SCRIPT | {"files": (name,)}, ""), tmp_path).is_unchanged()

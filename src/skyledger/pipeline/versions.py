@@ -23,7 +23,13 @@ from skyledger.pipeline.command_files import (
 from skyledger.pipeline.directory_changes import DirectorySnapshot
 from skyledger.pipeline.environment.variables import find_variable_names, select_variables
 from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script, is_script
-from skyledger.pipeline.wal_databases import ReaderMonitor, describe_wal_database, is_reader_file
+from skyledger.pipeline.wal_databases import (
+    ReaderMonitor,
+    describe_logs,
+    describe_wal_database,
+    find_logs,
+    is_reader_file,
+)
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
@@ -344,6 +350,7 @@ class InstalledCode:
                 + describe_wal_database(
                     (path for name, path in files.items() if f"{name}-shm" in files), whole_directories
                 )
+                + describe_logs(files)
             )
         if changed_path:
             raise FileVersionError(
@@ -431,7 +438,9 @@ def _find_files(
         paths = list_files(directory / name, follow_links)
         if spec.code_digest_version >= 4:
             paths = filterfalse(is_reader_file, paths)
-        files |= {str(path.relative_to(directory)): path for path in paths}
+        files |= (named_files := {str(path.relative_to(directory)): path for path in paths})
+        if spec.code_digest_version >= 4:
+            files |= find_logs(named_files)
     return files
 
 

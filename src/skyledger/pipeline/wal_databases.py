@@ -3,7 +3,7 @@
 import contextlib
 import os
 import threading
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 from skyledger.system.inotify import EntryEvent, Inotify
@@ -22,6 +22,27 @@ def is_reader_file(path: Path) -> bool:
     """Return whether `path` is a database's index or empty log, neither of which holds data."""
     has_no_data = path.name.endswith("-shm") or (path.name.endswith("-wal") and not _has_contents(str(path)))
     return has_no_data and is_wal_database(Path(str(path)[:-4]))
+
+
+def find_logs(files: Mapping[str, Path]) -> dict[str, Path]:
+    """Return the logs with contents of the databases in `files`, by name. Readers see their writes."""
+    return {
+        f"{name}-wal": Path(log_path)
+        for name, path in files.items()
+        if _has_contents(log_path := _locate_log(path)) and is_wal_database(path)
+    }
+
+
+def _locate_log(path: Path) -> str:
+    return f"{os.path.realpath(path) if os.path.islink(path) else path}-wal"
+
+
+def describe_logs(files: Mapping[str, Path]) -> str:
+    """Return a suffix for an error message if a database in `files` has a log with contents."""
+    return "".join(
+        f"; {path} has writes to a SQLite database, which `pragma wal_checkpoint(truncate)` moves into it"
+        for path in list(find_logs(files).values())[:1]
+    )
 
 
 def _has_contents(path: str) -> bool:
@@ -45,8 +66,9 @@ class ReaderMonitor:
     """Timestamps do not say which entry of a directory changed, but inotify does. Methods are thread-safe."""
 
     def __init__(self, files: Collection[Path] = (), whole_directories: Collection[Path] = ()) -> None:
-        databases = [path for path in files if path.parent in whole_directories and is_wal_database(path)]
-        self._log_paths = [f"{path}-wal" for path in databases if Path(f"{path}-wal") not in files]
+        databases = list(filter(is_wal_database, files))
+        self._log_paths = [path for path in map(_locate_log, databases) if Path(path) not in files]
+        databases = [path for path in databases if path.parent in whole_directories]
         self._reader_paths = {Path(f"{path}{suffix}") for path in databases for suffix in ("-wal", "-shm")}
         self._directories: dict[int, set[Path]] = {}  # By watch descriptor, until another entry changes.
         self._read_descriptors: set[int] = set()  # Those with an event of a reader.
