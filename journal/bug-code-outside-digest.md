@@ -75,3 +75,14 @@ Also, a `#` after an escaped quote, or within nested or multi-line quotes, was t
   The analysis ignores control flow: it flags 33 of 170 shell scripts of a Debian system, most of which use `eval` or run a program that they looked up.
 - **Wrong guess.** A first version took `case` patterns such as `*/*)` for commands, and flagged 59.
 - **Remaining limit.** A script that a compiled program, a library or another language selects by data must be in `files`. A site's own script is compared only when a worker loads the version.
+
+**Seventh round.** An independent tester (a model) of the sixth found these, which 8131c54 has too. `tests/pipeline/test_reachable_scripts.py` covers them.
+
+| Showed as | Cause | Fix |
+| --- | --- | --- |
+| `python3 -W ignore "$(cat list)"` ran a site's outdated script | An option's value was taken for the script | After an option, only a script's name ends the search |
+| So did a function's `subprocess.run('sh "$(cat list)"', shell=True)` | The audit hook does not see what a subprocess reads | A function's commands are analysed, without the names that it reads itself |
+| `python3 < "$s"`, `"$SHELL" "$s"`, `awk -f "$s"` and `cp "$s" x.sh; sh x.sh` reached nothing | No rule | One for each |
+
+Binding every script whenever any program has a read argument was rejected: `swarp $(cat list)` and `python fit.py $(cat gain)` are ordinary, and a site's own `setup.sh` would then stop its workers.
+The cost is that any pipe into an interpreter binds that language's scripts, and that a function's modules are parsed once more if they mention `subprocess`.

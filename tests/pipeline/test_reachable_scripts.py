@@ -16,6 +16,7 @@ FILES = {
     "steps/flat.sh": "",
     "steps/bias.py": "",
     "steps/measure": "#!/usr/bin/perl",
+    "steps/select.awk": "",
     "patch.sh": "",
     "README.md": "Run steps/flat.sh",
     "tests/check.sh": "",
@@ -24,7 +25,8 @@ FILES = {
     "venv/bin/setup.sh": "",
 }
 SHELL, PYTHON, EXECUTABLE = {"steps/flat.sh"}, {"steps/bias.py"}, {"steps/measure"}
-ALL = SHELL | PYTHON | EXECUTABLE
+AWK = {"steps/select.awk"}
+ALL = SHELL | PYTHON | EXECUTABLE | AWK
 READER = "xargs sh < /site/steps.txt"
 
 
@@ -71,6 +73,18 @@ def list_differences(spec, earlier):
         ('grep -v skip "$1" | sh', ALL),
         ('. /site/steps.conf; sh "$STEP"', SHELL),
         ('step=$(basename "$(cat x)"); . "$ROOT/${step:-none}"', SHELL),
+        ('python3 -W ignore -X utf8 "$(cat x)"', PYTHON),
+        ('bash -o errexit -O extglob "$(cat x)"', SHELL),
+        ('step=$(cat x); python3 < "$step"', PYTHON),
+        ('cat "$(cat x)" | python3 - image', PYTHON),
+        ('"$SHELL" "$(cat x)"; "$PYTHON_BIN" "$(cat y)"', SHELL | PYTHON),
+        ('awk -v gain=2 -f "$(cat x)" table', AWK),
+        ('step=$(cat x); cp "$step" x.sh; sh ./x.sh', SHELL),
+        ('ln -s "$(cat x)" x.py; python3 x.py', PYTHON),
+        ('cp "$(cat x)" "$WORK/x.sh"; sh "$WORK/x.sh"', SHELL),
+        ('python3 -W ignore /opt/fit.py "$(cat x)"; cat y | python3 -m fit $(cat x)', set()),
+        ('python3 -u "$TOOL" $(cat x); "$SOURCE_EXTRACTOR" $(cat x); python3 --version', set()),
+        ('cp "$(cat x)" raw.fits; python3 /opt/fit.py raw.fits; awk -f /opt/a.awk $(cat x)', set()),
         ('. "$SITE_SETUP"; "$SWARP" $(cat list) -c "$(dirname "$0")/swarp.conf"', set()),
         ('eval "$(conda shell.bash hook)"; exec python "$@"', set()),
         ('case $1 in /*|*/*) :;; "$(cat x)") :;; esac; find . -type f | xargs', set()),
@@ -110,6 +124,25 @@ def test_shell_script_reaches_the_scripts_of_the_language_that_it_selects(direct
 )
 def test_python_script_reaches_the_scripts_of_the_language_that_it_selects(directory, source, expected):
     assert set(pin_stage(directory, source, "stage.py").image.reachable_scripts) == expected
+
+
+@pytest.mark.parametrize(
+    ("call", "expected"),
+    [
+        ("""subprocess.run('python3 "$(cat "$STEP_LIST")"', shell=True)""", PYTHON),
+        ("subprocess.run(['sh', '-c', 'xargs sh < steps.txt'])", SHELL),
+        ("os.system('swarp $(cat list)')", set()),
+        # The audit hook sees a name that the function itself has read.
+        ("subprocess.run([json.load(job)['program'], 'x'])", set()),
+        ("runpy.run_path(job.read())", set()),
+    ],
+)
+def test_function_reaches_the_scripts_that_its_subprocess_selects(directory, call, expected):
+    (directory / "selecting_stage.py").write_text(f"def calibrate_image(job):\n    {call}\n")
+    image = StageSpec(("image",), function="selecting_stage:calibrate_image")
+    spec = pin_pipeline(replace(pin_stage(directory, "", "patch.sh"), image=image), directory)
+    assert set(spec.image.reachable_scripts) == expected
+    verify_code(spec, directory)
 
 
 def test_pattern_in_a_parameter_reaches_scripts(directory):

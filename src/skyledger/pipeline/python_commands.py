@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
 from itertools import chain, islice, product
 
+from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.shell_commands import (
     MAX_EXPANSION_COUNT,
     MAX_NESTING_DEPTH,
@@ -24,6 +25,7 @@ _PROCESS_CALL = re.compile(
     r"(?:subprocess\.|sp\.)?(?:run|call|check_call|check_output|Popen|getoutput|getstatusoutput)"
     r"|(?:os\.)?(?:system|popen|execvp?e?)"
 )
+_STARTS_PROCESS = re.compile(rb"subprocess|system\(|popen\(")
 _PATH_ARGUMENTS = {"run_path": 0, "run_module": 0, "spec_from_file_location": 1, "SourceFileLoader": 1}
 _CONVERSIONS = ("str", "Path", "fspath", "abspath", "realpath", "split", "list", "open", "compile")
 _METHODS = ("resolve", "absolute", "as_posix", "strip", "split", "read", "read_text", "read_bytes")
@@ -46,6 +48,13 @@ def list_commands(nodes: list[ast.AST]) -> Iterator[str]:
             elif _is_process_call(node.func, translator.functions):
                 has_program = name.startswith("exec") and len(arguments) > 1
                 yield from translator.translate_node(arguments[has_program])
+
+
+def list_function_commands(sources: list[bytes]) -> Iterator[str]:
+    """An audit hook checks the names that a function reads itself, but not those that a subprocess reads."""
+    if any(map(_STARTS_PROCESS.search, sources)):  # Parsing a large package takes seconds.
+        nodes = [node for source in sources for node in parse_nodes(source)]
+        yield from (text.replace(READ_VALUE, _UNKNOWN_VALUE) for text in list_commands(nodes))
 
 
 def _is_process_call(function: ast.expr, own_names: Container[str]) -> bool:

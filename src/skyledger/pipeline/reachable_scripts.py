@@ -12,7 +12,7 @@ from pathlib import Path
 from skyledger.config.command import expand_placeholders
 from skyledger.pipeline import imports
 from skyledger.pipeline.generated_scripts import is_shell_script, mask_generated_paths
-from skyledger.pipeline.python_commands import list_commands
+from skyledger.pipeline.python_commands import list_commands, list_function_commands
 from skyledger.pipeline.scripts import MAX_SCRIPT_BYTES, is_installation, is_pipeline_script, is_script
 from skyledger.pipeline.shell_commands import EXECUTABLE, INTERPRETERS, READ_VALUE, find_languages
 from skyledger.specs.pipeline import PipelineSpec
@@ -27,10 +27,7 @@ _LANGUAGES = {".py": "python", ".pl": "perl", ".R": "R", ".jl": "julia", ".awk":
 def find_read_languages(
     spec: PipelineSpec, key: str, paths: Collection[Path], function_modules: Collection[Path]
 ) -> set[str]:
-    """Return the languages of the scripts that the stage's command or `paths` run by a name that they read.
-
-    A function's `function_modules` are omitted, because they are checked while a job runs.
-    """
+    """Return the languages of the scripts that the stage's code and `paths` run by a name that they read."""
     values = {
         f"parameters.{name}": READ_VALUE if "*" in str(value) else "${0PARAMETER}"
         for name, value in spec.get_parameters(key).items()
@@ -47,6 +44,8 @@ def find_read_languages(
             nodes += imports.parse_nodes(source)
         elif is_shell_script(path, text := source.decode(errors="replace")):
             texts.append(mask_generated_paths(text))
+    modules = [path for path in sorted(function_modules) if path.suffix == ".py"]
+    texts += list_function_commands(list(map(imports.read_source, modules)))
     return find_languages([*texts, *list_commands(nodes)], {path.name for path in paths})
 
 

@@ -7,18 +7,19 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
-from itertools import count, dropwhile, islice
+from itertools import count, dropwhile, islice, pairwise
 
 from skyledger.pipeline.generated_scripts import SHELL_TOKEN, remove_comments
 
 READ_VALUE = "${0READ}"  # Stands for text that is read while a job runs.
 EXECUTABLE = "executable"  # The language of a script that is run by its `#!` line.
 INTERPRETERS = {  # By language.
-    "shell": re.compile(r"(?:ba|da|z|k|t?c)?sh|source|\."),
+    "shell": re.compile(r"(?:ba|da|z|k|t?c)?sh|shell|source|\."),
     "python": re.compile(r"python[\d.]*"),
     "perl": re.compile("perl"),
     "R": re.compile("Rscript"),
     "julia": re.compile("julia"),
+    "awk": re.compile("[gmn]?awk"),
 }
 MAX_EXPANSION_COUNT = 256  # For one word.
 MAX_STEP_COUNT = 1000  # For one word, since its values may grow exponentially.
@@ -41,6 +42,8 @@ _WRAPPERS = re.compile(
     r"|stdbuf|taskset|time|timeout|uv|xargs|parallel"
 )
 _OPTION = re.compile(r"-.*|[\d.]+[smhd]?|\w+=.*", re.DOTALL)
+_OPTION_WITH_VALUE = re.compile(r"(?!-[euxvBm]+$)[-+]-?\w[\w-]*")  # Any but the commonest flags.
+_SCRIPT_NAME = re.compile(r".*\.(?:py|[a-z]*sh|pl|R|jl)")
 
 
 def find_languages(texts: Iterable[str], file_names: Collection[str]) -> set[str]:
@@ -59,6 +62,7 @@ class _Analysis:
         self._own_names = own_names  # The stage's functions and files.
         self._values: defaultdict[str, set[str]] = defaultdict(set)  # By variable.
         self._sourced_words: set[str] = set()  # Their files may set any variable.
+        self._copied_words: defaultdict[str, set[str]] = defaultdict(set)  # By the path of the copy.
 
     def parse_commands(self, text: str) -> list[list[str]]:
         """Return the unquoted words of each simple command. One that reads a pipe ends with "|"."""
@@ -100,6 +104,8 @@ class _Analysis:
                 self._values[name].add("$@")
             case ["source" | ".", path, *_]:
                 self._sourced_words.add(path)
+            case ["cp" | "ln" | "mv" | "install", *_, source, target]:
+                self._copied_words[target.removeprefix("./")].add(source)
         for index, word in enumerate(words):
             if os.path.basename(word) in self._own_names or words[: index + 1] == ["set", "--"]:
                 self._values["@"].add(" ".join(arguments := words[index + 1 :]))
@@ -126,7 +132,11 @@ class _Analysis:
                 yield from self.find_languages(wrapped, depth + 1)
 
     def _analyse_interpreter(self, language: str, name: str, words: list[str], depth: int) -> Iterator[str]:
+        if language == "awk":
+            words = [word for option, word in pairwise(words) if option in ("-f", "--file")]
         for index, word in enumerate(words):
+            if language != "shell" and word in ("|", "-") and words[-1] == "|":
+                yield language  # The program is its standard input.
             if word == "|" or re.fullmatch("-[a-z]*[ce]" if language != "shell" else "-[a-z]*c", word):
                 if language == "shell":
                     text = READ_VALUE if word == "|" else " ".join(words[index + 1 : index + 2])
@@ -139,8 +149,14 @@ class _Analysis:
                 values = self._expand_word(word, reads_unset=name not in ("source", "."))
                 if any(self._is_read_path(item) for value in values for item in value.split()[:1]):
                     yield language
-                if all(value[:1].strip("-") for value in values):  # Otherwise it may hold only options.
+                if index and _OPTION_WITH_VALUE.fullmatch(words[index - 1]):
+                    if all(map(self._is_script_name, values)):
+                        return
+                elif all(value[:1].strip("-") for value in values):  # Otherwise it may hold only options.
                     return
+
+    def _is_script_name(self, word: str) -> bool:
+        return os.path.basename(word) in self._own_names or bool(_SCRIPT_NAME.fullmatch(word))
 
     def _analyse_text(self, text: str, depth: int) -> Iterator[str]:
         for command in self.parse_commands(text):
@@ -175,12 +191,16 @@ class _Analysis:
             for head in heads if values else [fallback]:
                 yield from (text[: match.start()] + head + tail for tail in tails)
 
-        return set(islice(iterate_values(word[:256], frozenset()), MAX_EXPANSION_COUNT))
+        words = [word, *sorted(self._copied_words.get(word.removeprefix("./"), ()))]
+        values = (value for item in words for value in iterate_values(item[:256], frozenset()))
+        return set(islice(values, MAX_EXPANSION_COUNT))
 
 
 def _get_language(program_name: str) -> str | None:
-    """A variable such as `$PYTHON` counts as the program."""
-    name = program_name.strip("${}").lower() if program_name.startswith("$") else program_name
+    """A variable such as `$PYTHON` or `$PYTHON_BIN` counts as the program."""
+    name = program_name
+    if name.startswith("$"):
+        name = re.sub("_?(?:bin|cmd|exe|executable)$", "", name.strip("${}").lower())
     return next((language for language, pattern in INTERPRETERS.items() if pattern.fullmatch(name)), None)
 
 
