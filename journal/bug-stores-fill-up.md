@@ -16,7 +16,8 @@ its unaccepted results, a site opens only its first unaccepted shard's blocks an
 - Counting only sealed blocks missed those with one failed job.
 - Taking any loss of the quorum for a cut spent the reserve on saturated links.
 
-**Tests.** `tests/simulation/test_store_space.py`. The former expected failure shrank the disks 0.4 s before they were full, which is less than one heartbeat. They now have their size 2 s before the submission.
+**Tests.** `tests/simulation/test_store_space.py`. The original test shrinks the disks 0.4 s before they are full, which is less than one heartbeat, and still fails.
+The first fix replaced it with one whose disks have their size 2 s before the submission. A second reader (a model) objected, and it is an expected failure again.
 
 **Cost.** A connected site idles once its unaccepted results exceed its free space, and a cut-off one at five times that. Three new fields in heartbeats and reports.
 

@@ -1,7 +1,15 @@
 """Open violations of R15: overload delays."""
 
+import asyncio
+
 import pytest
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.sites import OFFER_BLOCK
+from tests.simulation.cluster import run_cluster
 from tests.simulation.overload import Bottleneck
+from tests.simulation.settings import LYRA, ONLY_LYRA, Settings
 from tests.simulation.test_overload import measure_overload
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
@@ -12,3 +20,19 @@ def test_saturated_stores_keep_their_throughput_with_more_workers():
     slowdown = 800  # With 50 workers for each store, that is 40,000 workers for each core.
     expected_job_count = measure_overload(Bottleneck.STORES, 9, slowdown)["done"]
     assert measure_overload(Bottleneck.STORES, 150, slowdown)["done"] > expected_job_count / 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="2.19: the disks fill before a heartbeat reports their size")
+def test_jobs_that_outrun_their_acceptance_do_not_fill_the_stores():
+    async def run_script(cluster):
+        await cluster.submit_campaign()
+        cluster.fabric.refusals.append((lambda event: event.method is OFFER_BLOCK, ErrorCode.OVERLOADED))
+        disks.extend(host.disk for host in cluster.list_hosts(LYRA, Role.STORE))
+        for disk in disks:
+            disk.set_full(free_bytes=300_000)
+        await asyncio.sleep(20)
+
+    disks, pipeline = [], {"job_seconds": 0.1, "image_bytes": 24_000}
+    policy = Policy(keep_intermediates=False)
+    run_cluster(run_script, Settings(shares=ONLY_LYRA, policy=policy, pipeline=pipeline))
+    assert min(disk.get_free_bytes() for disk in disks) > pipeline["image_bytes"]

@@ -61,9 +61,9 @@ class NetworkEvent(msgspec.Struct, frozen=True):
     started_at: float = msgspec.field(default_factory=get_time)  # When the request reached its handler.
 
 
-def _encode_message(method: Method, message: object) -> bytes:
+def _encode_message(method: Method, message: object, *, is_reply: bool) -> bytes:
     payload = msgspec.msgpack.encode(message)
-    if len(payload) > MAX_MESSAGE_BYTES and not method.has_large_reply:
+    if len(payload) > MAX_MESSAGE_BYTES and not (is_reply and method.has_large_reply):
         raise RpcError(ErrorCode.INVALID, f"{method.name}: {len(payload)} bytes exceed {MAX_MESSAGE_BYTES=}")
     return payload
 
@@ -145,7 +145,7 @@ class SimulatedNetwork(Endpoint):
         future: asyncio.Future | None,
         timeout_s: float = 0.0,
     ) -> None:
-        hello, payload = self.validator.hello, _encode_message(method, request)
+        hello, payload = self.validator.hello, _encode_message(method, request, is_reply=False)
 
         def deliver_request() -> None:
             if server := connection.server:
@@ -203,7 +203,8 @@ class SimulatedNetwork(Endpoint):
             if refusal := self._fabric.find_refusal(event):
                 raise refusal
             reply = await handler(caller, request)
-            outcome, event = _encode_message(event.method, reply), replace(event, kind="reply", reply=reply)
+            outcome = _encode_message(event.method, reply, is_reply=True)
+            event = replace(event, kind="reply", reply=reply)
         except RpcError as error:
             outcome, event = error, replace(event, kind="reply", error=error)
         except Exception as error:

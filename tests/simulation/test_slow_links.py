@@ -48,6 +48,7 @@ def test_saturated_links_cause_no_outage(has_finite_capacity):
             await asyncio.sleep(1)
             status = await cluster.operators[LYRA].get_status()
             assert not any(problem.kind == ProblemKind.NO_QUORUM for problem in status.problem_details)
+            assert "down" not in status.sites[LYRA].routes.values()
 
     run_cluster(
         run_script,
