@@ -143,3 +143,15 @@ def test_campaign_is_blocked_if_the_space_is_held_by_shards_with_failed_jobs():
         assert await has_space_problem(cluster)
 
     run_cluster(run_script, build_settings(shares=ONLY_LYRA, pipeline={"permanent_failure_rate": 0.05}))
+
+
+@pytest.mark.parametrize("capacity_bytes", [800_000, 900_000, 1_000_000])
+def test_campaign_finishes_with_small_disks(capacity_bytes):
+    async def run_script(cluster):
+        LimitedDisks(cluster, LYRA, capacity_bytes)
+        await asyncio.sleep(2)
+        await submit_small_shards(cluster)
+        await asyncio.sleep(120)
+        await cluster.wait_for_acceptance()
+
+    run_cluster(run_script, build_settings(shares=ONLY_LYRA))

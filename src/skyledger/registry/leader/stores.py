@@ -229,7 +229,9 @@ class StoreMonitor:
 
     def compute_free_bytes(self) -> float:
         """Return the size of the packs that the site can still store, or infinity if that is unknown."""
-        cluster, unwritable = self._context.cluster, self._find_unwritable_stores()
+        cluster = self._context.cluster
+        # If too few stores are writable, their last reports tell full disks from other faults.
+        unwritable = self._find_unwritable_stores() if self.can_store_packs() else ()
         disks = [
             (
                 math.inf if item.free_bytes is None else item.free_bytes,
@@ -239,7 +241,7 @@ class StoreMonitor:
             if store not in unwritable
         ]
         if len(disks) < (copy_count := cluster.get_pack_copies(self._context.site)):
-            return math.inf  # No job completes, so the workers take no more.
+            return math.inf  # This leader has not yet heard enough stores.
         if self._context.machine.storage.url:
             return min(free_bytes for free_bytes, _ in disks)
         store_counts = Counter(device for _, device in disks)
