@@ -13,7 +13,9 @@ SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
 OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
 
 
-def build_balancer(has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), slow_site=None, **slot_counts):
+def build_balancer(
+    has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), slow_site=None, awaits_space=False, **slot_counts
+):
     ledger = LedgerHarness(OWNERS, graph)
     for block in accepted_blocks:
         ledger.accept_blocks(OWNERS[block], build_seal(block, input_bytes=1 << 20))
@@ -26,6 +28,7 @@ def build_balancer(has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), slow
                 slot_count=count,
                 can_work=count > 0,
                 has_runnable_jobs=has_runnable_jobs,
+                awaits_space=awaits_space,
                 image_seconds=1.0,
                 speed_factor=0.5 if name == slow_site else 1.0,
             ),
@@ -64,6 +67,14 @@ def test_on_demand_takes_nearby_shards_with_their_inputs_only_when_idle():
     shards = list_shards(moves, LYRA)
     assert shards == list(range(40, 40 + len(shards))) and 0 < len(shards) < 25
     assert {block for shard in shards for block in GRAPH.inputs[shard]} <= {move.block for move in moves}
+
+
+def test_site_that_awaits_space_takes_only_the_inputs_of_its_shards():
+    balancer, _ = build_balancer(has_runnable_jobs=False, awaits_space=True, lyra=40, westhaven=35)
+    awaited_blocks = {
+        block for shard in range(40) for block in GRAPH.inputs[shard] if OWNERS[block] == NORTHMOOR
+    }
+    assert {move.block for move in balancer.plan_demand(NORTHMOOR)} == awaited_blocks != set()
 
 
 def test_balanced_sites_move_nothing():

@@ -32,6 +32,7 @@ class Capacity(Message, frozen=True):
         False  # Its stores meet the conditions of `can_work`, so finished blocks get accepted.
     )
     has_low_space: bool = False  # Offers go to the third site, if either may take them.
+    awaits_space: bool = False  # It has image jobs, which it starts once a shard is accepted.
 
     def can_hold(self, demand: Resources) -> bool:
         return any(size.can_hold(demand) for size in self.worker_sizes)

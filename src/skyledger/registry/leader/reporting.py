@@ -193,6 +193,7 @@ class Reporter:
             worker_sizes=leases.list_largest_sizes(),
             can_hand_off=has_stores,
             has_low_space=scheduler is not None and scheduler.queue.space.is_low,
+            awaits_space=scheduler is not None and scheduler.queue.find_shard_awaited_for_space() is not None,
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:

@@ -106,7 +106,11 @@ class Balancer:
         for other in sorted(self._reports.keys() - {site}):
             unrunnable = list(filter(self._ledger.find_unrunnable_blocks(other).__contains__, blocks))
             taken |= self._select_awaited_blocks(unrunnable, other)
-        quota = max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks))
+        quota = (
+            0
+            if capacity.awaits_space
+            else max(capacity.slot_count, ON_DEMAND_SHARE * self._measure_work(blocks))
+        )
         quota -= self._measure_work(taken)
         # The silent site sweeps towards its borders, so the nearest shards are the last in its schedule.
         shards = list(filter(self._graph.is_patch_block, unaccepted))
@@ -124,7 +128,8 @@ class Balancer:
         ratio = IMBALANCE_RATIO if is_steady else UNSTEADY_IMBALANCE_RATIO
         if self.estimate_remaining_seconds(recipient) >= ratio * own.duration_s:
             return None
-        if not own.work_per_s and self._reports[recipient].capacity.has_runnable_jobs:
+        capacity = self._reports[recipient].capacity
+        if not own.work_per_s and (capacity.has_runnable_jobs or capacity.awaits_space):
             return None  # This site's workers may yet arrive.
         return recipient
 
