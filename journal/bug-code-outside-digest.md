@@ -86,3 +86,7 @@ Also, a `#` after an escaped quote, or within nested or multi-line quotes, was t
 
 Binding every script whenever any program has a read argument was rejected: `swarp $(cat list)` and `python fit.py $(cat gain)` are ordinary, and a site's own `setup.sh` would then stop its workers.
 The cost is that any pipe into an interpreter binds that language's scripts, and that a function's modules are parsed once more if they mention `subprocess`.
+
+The same tester upgraded a program that only a selected script names, and the mixed release verified: the environment followed neither reachable scripts nor those in `files` that no word names.
+Their programs, modules and variables now count as a library's do (`_add_selectable_scripts`). Following them like the stage's own code would leave the stage without any digest
+if a pilot script in the directory uses `module load`. The cost is that a change to a program of a script that never runs also counts, until `unchecked_inputs` lists that script.

@@ -1,6 +1,8 @@
 """A script that a stage selects by data is bound to the version, although no covered file names it."""
 
+import os
 import shutil
+import sys
 import time
 
 import pytest
@@ -190,6 +192,41 @@ def test_site_may_add_or_lack_a_script_which_changes_its_environment(directory):
         digests.append(measure_digest())
     (directory / "steps/flat.sh").unlink()
     assert len({*digests, measure_digest()} - {""}) == 4
+
+
+@pytest.mark.parametrize(
+    ("name", "source", "files"),
+    [
+        ("steps/flat.sh", "measure-gain > image", ()),
+        ("steps/flat.sh", "measure-gain > image", ("steps/flat.sh",)),
+        ("steps/bias.py", "import subprocess; subprocess.run(['measure-gain'])", ("steps",)),
+    ],
+)
+def test_environment_covers_the_programs_of_a_selected_script(directory, monkeypatch, name, source, files):
+    (program := directory.parent / "bin/measure-gain").parent.mkdir()
+    program.write_text("#!/bin/sh\necho 1")
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", str(program.parent), prepend=os.pathsep)
+    (directory / name).write_text(source)
+    (directory / "pilot.sh").write_text("module load swarp; perl report.pl")  # It must not end inspection.
+    spec = pin_stage(directory, READER, files=files)
+    environment = measure_environments(spec, directory)[0]
+    program.write_text("#!/bin/sh\necho 22")
+    assert environment.detect_change()
+    digests = {environment.software_digest, measure_environments(spec, directory)[0].software_digest}
+    assert len(digests - {""}) == 2
+
+
+def test_environment_covers_the_libraries_of_a_selected_script(directory, monkeypatch):
+    (library := directory.parent / "lib/gain_library.py").parent.mkdir()
+    monkeypatch.setenv("PYTHONPATH", str(library.parent))
+    (directory / "steps/flat.sh").write_text(f"{sys.executable} $HERE/steps/bias.py")
+    (directory / "steps/bias.py").write_text("import gain_library")
+    spec, digests = pin_stage(directory, READER), set()
+    for text in ("GAIN = 1", "GAIN = 22"):
+        library.write_text(text)
+        digests.add(measure_environments(spec, directory)[0].software_digest)
+    assert len(digests - {""}) == 2
 
 
 @pytest.mark.parametrize("is_in_code", [False, True])

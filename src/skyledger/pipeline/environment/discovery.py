@@ -27,7 +27,8 @@ from skyledger.pipeline.environment.programs import ProgramIndex, is_code_file, 
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.searches import Lookups
 from skyledger.pipeline.environment.variables import find_variable_names, omit_login_names
-from skyledger.pipeline.imports import find_module_file
+from skyledger.pipeline.imports import find_module_file, is_python_script
+from skyledger.pipeline.scripts import is_pipeline_script
 from skyledger.pipeline.versions import find_code_files, find_stage_files
 from skyledger.specs.pipeline import PipelineSpec
 
@@ -76,6 +77,12 @@ class SoftwareFinder:
         # The fingerprint covers these, and `reuse_versions` may waive them.
         self._stage_paths, declared_paths = find_stage_files(spec, stage_name, directory)
         self._code_paths = set(map(os.path.realpath, [*self._stage_paths, *declared_paths]))
+        reachable_paths = [directory / name for name in self._stage.reachable_scripts] if directory else []
+        self._selectable_scripts = [
+            path
+            for path in (*declared_paths, *reachable_paths)
+            if directory and is_pipeline_script(path, directory)
+        ]
         # The other stage's module must not enter the digest through a word such as `patch`.
         self._ignored_names = _DEVELOPMENT_TOOLS | {
             path.parent.name if path.stem == "__init__" else path.stem
@@ -99,6 +106,7 @@ class SoftwareFinder:
     def find_software(self) -> None:
         """Fill `labels` and `groups`. Raises `OpaqueEnvironmentError` and `OSError`."""
         self._add_entry_point()
+        self._add_selectable_scripts()
         visited_count = -1
         while visited_count < (visited_count := len(self._visited)):
             self._follow_words()
@@ -163,6 +171,23 @@ class SoftwareFinder:
         found = references.parse_shell_text("\n".join(command))
         found.words.update(command, map(str, self._stage_paths))  # A path may contain any character.
         self._add_references(None, found)
+
+    def _add_selectable_scripts(self) -> None:
+        """Data may select these. Like a library's, their names are optional, since the stage may run none."""
+        own_names = {part for path in self._selectable_scripts for part in (path.stem, path.parent.name)}
+        for path in self._selectable_scripts:
+            if is_python_script(path):
+                found = self._index.parse_python_file(path, "")
+            else:
+                found = references.parse_shell_text(path.read_text(errors="replace"))
+            modules = (name for name in found.modules if name.partition(".")[0] not in own_names)
+            self._add_optional_modules(modules)
+            self.variable_names |= omit_login_names(found.variable_names)
+            if found.executes_files:
+                self._library_words |= found.words
+                for program in self._find_programs(found.words, None):
+                    if _PYTHON_PROGRAM.fullmatch(program.name):
+                        self._add_interpreter(str(program))
 
     def _add_references(self, directory: Path | None, found: References) -> None:
         _refuse_launcher(found)
