@@ -37,3 +37,12 @@ def test_temporary_hard_link_to_a_program_is_no_change(tmp_path, monkeypatch):
     os.link(tmp_path / "bin/tool", link := tmp_path / "staged")
     link.unlink()
     assert not environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it cannot be told from a job's cache file")
+def test_librarys_new_data_file_with_a_new_suffix_is_a_change(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    install_table(installation, has_record=False)
+    environment = installation.measure_stage(FUNCTION)
+    installation.write_files({"lib/gains/data/overrides.json": "2"})
+    assert environment.detect_change()

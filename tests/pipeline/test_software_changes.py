@@ -1,7 +1,9 @@
 """A worker notices each change to the software that a stage uses or searches for, and no other (R19)."""
 
+import contextlib
 import os
 import shutil
+import sqlite3
 import sys
 import time
 
@@ -308,3 +310,76 @@ def test_package_that_briefly_shadows_another_is_a_change(installation, monkeypa
     shadow.symlink_to(package) if is_linked else shutil.copytree(package, shadow)
     shadow.unlink() if is_linked else shutil.rmtree(shadow)
     assert environment.detect_change() and environment.changed_path == str(shadow)
+
+
+@pytest.mark.parametrize("name", ["lib/gains/data/2026.txt", "lib/gains/data-2026/table.txt"])
+def test_new_version_of_a_data_file_marks_results_unless_it_is_unchecked(installation, name):
+    installation.write_files(build_stage_file("import gains"))
+    environment = installation.measure_stage(FUNCTION)
+    unchecked = installation.measure_stage(FUNCTION | {"unchecked_inputs": [f"{installation.root}/{name}"]})
+    (installation.root / name).parent.mkdir(exist_ok=True)
+    assert not environment.detect_change()
+    installation.write_files({name: "2"})
+    assert environment.detect_change() and not unchecked.detect_change()
+    assert (environment.changed_path, environment.get_recorded_digest()) == (None, "changed")
+
+
+def test_logs_and_temporary_files_in_a_library_are_no_change(installation):
+    files = dict.fromkeys(["lib/gains/LICENSE", "lib/gains/1.log"], "")
+    installation.write_files(build_stage_file("import gains") | files)
+    environment = installation.measure_stage(FUNCTION)
+    names = [
+        "tmp1",
+        "2.log",
+        "data/.hidden.txt",
+        "data/tmpk3x9a_1b.txt",
+        "cache/1.txt",
+        "__pycache__/table.txt",
+    ]
+    installation.write_files({f"lib/gains/{name}": "" for name in names})
+    assert not environment.detect_change()
+
+
+def test_reinstallation_is_incomplete_without_its_data(installation):
+    installation.write_files(build_stage_file("import gains"))
+    environment = installation.measure_stage(FUNCTION)
+    (installation.root / TABLE).unlink()
+    assert environment.read_installation()[1] == f"{installation.root}/{TABLE}"
+    installation.write_files({TABLE: ""})
+    partial_state = environment.read_installation()
+    installation.write_files({TABLE: "1"})
+    assert partial_state[1] is None and environment.read_installation() != partial_state
+
+
+def open_database(path):
+    return contextlib.closing(sqlite3.connect(path, isolation_level=None))
+
+
+def create_wal_database(path):
+    path.parent.mkdir(exist_ok=True)
+    with open_database(path) as writer:
+        writer.executescript("pragma journal_mode=wal; create table gains as select 1 as gain")
+
+
+@pytest.mark.parametrize("directory", ["lib/gains", "flats"])
+def test_readers_of_a_wal_database_change_no_digest(installation, directory):
+    installation.write_files(build_stage_file("import gains\nDIRECTORY = 'ROOT/flats'"))
+    create_wal_database(path := installation.root / directory / "gains.db")
+    first = installation.measure_stage(FUNCTION)
+    with open_database(path) as reader:
+        reader.execute("select * from gains").fetchall()
+        second = installation.measure_stage(FUNCTION)
+        assert second.digest == first.digest and not first.detect_change()
+    assert not second.detect_change()
+
+
+@pytest.mark.parametrize("is_open_at_load", [False, True])
+def test_logged_write_to_a_librarys_database_marks_results(installation, is_open_at_load):
+    installation.write_files(build_stage_file("import gains"))
+    create_wal_database(path := installation.root / "lib/gains/gains.db")
+    with open_database(path) as writer:
+        if is_open_at_load:
+            writer.execute("select * from gains").fetchall()
+        environment = installation.measure_stage(FUNCTION)
+        writer.execute("update gains set gain = 2")
+        assert environment.detect_change() and environment.get_recorded_digest() == "changed"

@@ -5,8 +5,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from skyledger.pipeline.environment.digests import measure_environments
+from skyledger.protocol.work import MIN_HOLD_S
 from skyledger.system.clock import get_time
 from skyledger.worker import outbox
+from skyledger.worker.versions import VersionTracker
+from tests.pipeline.test_environment import FUNCTION, build_stage_file, installation  # noqa: F401
 from tests.simulation.loop import run_simulation
 from tests.worker.site import IMAGE_BLOCK
 
@@ -85,3 +89,32 @@ def test_deliveries_share_only_a_check_that_starts_after_their_attempts():
         assert get_time() - started_at == pytest.approx(outbox.LARGE_LIBRARY_CHECK_INTERVAL_S, abs=0.05)
 
     run_simulation(run_checks())
+
+
+def test_earlier_load_is_still_checked_after_a_reload(installation, monkeypatch):  # noqa: F811
+    """Attempts of a load that a data file ended still count, unless software changes before they end."""
+
+    async def load_pipeline(spec, *_, **__):
+        environments = measure_environments(spec, installation.root / "pipeline")[:1]
+        await loads.put(environments[0])
+        return Mock(spec=None, environments=environments)
+
+    async def run_tracker():
+        tracker = VersionTracker(context, installation.pin_stage(FUNCTION))
+        monkeypatch.setattr(tracker, "_is_allowed", lambda _: True)
+        task = asyncio.create_task(tracker.run(lambda _: tracker.reload_pipeline(tracker.spec)))
+        environment = await loads.get()
+        installation.edit_file("lib/gains/data/table.txt")
+        await loads.get()
+        assert environment.changed_path is None
+        installation.write_files({"lib/gains/shadow.py": ""})
+        await loads.get()
+        task.cancel()
+        (path := installation.root / "lib/gains/shadow.py").unlink()
+        assert environment.detect_change() and environment.changed_path == str(path)
+
+    installation.write_files(build_stage_file("import gains"))
+    monkeypatch.setattr("skyledger.worker.versions.RELOAD_INTERVAL_S", 0.01)
+    loads, context = asyncio.Queue(), Mock()
+    context.loader.load_pipeline, context.poller.hold_s = load_pipeline, MIN_HOLD_S
+    asyncio.run(asyncio.wait_for(run_tracker(), 60))

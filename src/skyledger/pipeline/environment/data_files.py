@@ -23,6 +23,7 @@ from skyledger.pipeline.environment.mounts import read_mount
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import describe_site_scripts, find_code_files, find_stage_files
+from skyledger.pipeline.wal_databases import is_reader_file
 from skyledger.specs.pipeline import PipelineSpec
 
 MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
@@ -138,6 +139,7 @@ class DataFinder:
             is_declared = any(fnmatch.fnmatchcase(str(path), pattern) for pattern in self._declared_patterns)
         return os.path.isfile(path) and not (
             path.suffix == ".log"
+            or is_reader_file(path)
             or self._is_unchecked(path)
             or os.path.realpath(path) in self._code_paths
             or is_declared

@@ -10,7 +10,7 @@ import re
 import sys
 import threading
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack
 from itertools import chain
 from pathlib import Path
@@ -20,6 +20,7 @@ from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.mounts import MountTimeoutError
+from skyledger.pipeline.environment.new_data import iterate_data_searches
 from skyledger.pipeline.environment.programs import is_data_file
 from skyledger.pipeline.environment.searches import DirectorySearch, SearchMonitor
 from skyledger.pipeline.environment.variables import select_variables
@@ -53,6 +54,7 @@ class Environment:
         groups: Iterable[list[SoftwareFile]] = (),
         data_labels: Iterable[str] | None = (),
         searches: Iterable[DirectorySearch] = (),
+        data_searches: Iterable[DirectorySearch] = (),
     ) -> None:
         """`labels` and `groups` describe software, and `data_labels` variables and undeclared files.
 
@@ -64,6 +66,7 @@ class Environment:
         self._lock = threading.Lock()
         self._checked_at = self._fully_checked_at = time.monotonic()
         self._search_monitor = SearchMonitor(searches)
+        self._data_searches = list(data_searches)
         files, frequent_paths = list[SoftwareFile](), set[str]()
         for group in groups:
             is_large = len(group) > MAX_SMALL_LIBRARY_FILES and group[0].path.endswith("/RECORD")
@@ -118,10 +121,12 @@ class Environment:
             return bool(self.changed_path) or self._has_changed_data
 
     def read_installation(self) -> tuple[object, str | None]:
-        """Return a value that changes while an installer works, and a file of code that is absent."""
+        """Return a value that changes while an installer works, and a file that is absent."""
         with self._lock:
             new_paths = self._search_monitor.list_new_paths()
-        versions = FileSnapshot([*self._code_paths, *map(str, new_paths)]).versions
+        versions = FileSnapshot(
+            [*self._code_paths, *self._data_paths.values(), *map(str, new_paths)]
+        ).versions
         return versions, next((path for path, version in versions.items() if version is None), None)
 
     def _find_changed_path(self, *, is_full: bool, is_periodic: bool) -> str | None:
@@ -140,6 +145,10 @@ class Environment:
             if not is_written_data:
                 return path
             self._has_changed_data = True
+        for search in self._data_searches:
+            if not self._has_changed_data and (paths := search.list_software(set(), ignores_cache=is_full)):
+                logger.warning("%s is new, so the pipeline will be loaded again", paths[0])
+                self._has_changed_data = True
         return None
 
 
@@ -181,6 +190,9 @@ def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Env
 def _measure_stage(
     spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
 ) -> Environment:
+    def is_unchecked(path: Path) -> bool:
+        return any(map(path.is_relative_to, stage.unchecked_inputs))
+
     stage = spec.stages[stage_name]
     labels, groups = _read_declaration(stage.environment, directory) if stage.environment else ([], [])
     if not spec.code_digest:
@@ -190,12 +202,13 @@ def _measure_stage(
         finder = _find_software(spec, stage_name, directory, index, searches)
         data_labels, data_names = _describe_data(spec, stage_name, directory, finder)
         software = {
-            path: [file for file in files if not _is_unchecked_data(file, stage.unchecked_inputs)]
+            path: [file for file in files if not _is_unchecked_data(file, is_unchecked)]
             for path, files in finder.groups.items()
             if not (stage.environment and _SYSTEM_SOFTWARE.match(path))
         }
+        data_searches = iterate_data_searches(software, is_unchecked)
         environment = Environment(
-            [*labels, *finder.labels], [*groups, *software.values()], data_labels, searches
+            [*labels, *finder.labels], [*groups, *software.values()], data_labels, searches, data_searches
         )
     except _INSPECTION_ERRORS as error:
         logger.warning("no %s result is reusable: %s", stage_name, error)
@@ -205,10 +218,9 @@ def _measure_stage(
     return environment
 
 
-def _is_unchecked_data(file: SoftwareFile, unchecked_inputs: Iterable[str]) -> bool:
+def _is_unchecked_data(file: SoftwareFile, is_unchecked: Callable[[Path], bool]) -> bool:
     """A distribution's data files count too, except its RECORD."""
-    is_listed = any(Path(file.path).is_relative_to(item) for item in unchecked_inputs)
-    return is_listed and bool(file.name) and is_data_file(Path(file.path))
+    return is_unchecked(path := Path(file.path)) and bool(file.name) and is_data_file(path)
 
 
 def _describe_data(

@@ -9,11 +9,13 @@ import re
 import subprocess
 from collections.abc import Sequence
 from contextlib import ExitStack
+from itertools import filterfalse
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from skyledger.pipeline.command_files import list_files
 from skyledger.pipeline.environment.programs import read_job_variables
+from skyledger.pipeline.wal_databases import is_reader_file
 
 MAX_LIBRARY_FILES = 50_000
 MAX_LIBRARY_BYTES = 4 << 30
@@ -163,7 +165,7 @@ def select_library(location: Path, module_name: str) -> Path | None:
 
 def list_library_files(library: Path, name: str) -> list[SoftwareFile]:
     files, byte_count = list[SoftwareFile](), 0
-    for path in list_files(library):
+    for path in filterfalse(is_reader_file, list_files(library)):
         byte_count += path.stat().st_size
         if len(files) > MAX_LIBRARY_FILES or byte_count > MAX_LIBRARY_BYTES:
             raise OpaqueEnvironmentError(

@@ -1,0 +1,65 @@
+"""Detects a data file that is added to a library, which may prefer it to those that were measured.
+
+Jobs add files too, so only one that resembles a measured file counts.
+"""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+
+from skyledger.pipeline.environment.libraries import SoftwareFile
+from skyledger.pipeline.environment.programs import list_names
+from skyledger.pipeline.environment.searches import DirectorySearch
+from skyledger.pipeline.wal_databases import is_reader_file
+
+_JOB_OUTPUT = re.compile(r"cache|(?<![a-z])(tmp|(lock|log|out|output|temp)s?(?![a-z]))", re.IGNORECASE)
+
+
+def iterate_data_searches(
+    groups: Mapping[str, Iterable[SoftwareFile]], is_unchecked: Callable[[Path], bool]
+) -> Iterator[DirectorySearch]:
+    """`groups` has the covered files of each library, by its path. The searches find only new entries."""
+    for library, files in groups.items():
+        data = _LibraryData(Path(library), files, is_unchecked)
+        for directory in data.entry_names:
+            yield DirectorySearch(directory, data.list_new_names, data.is_new_data)
+
+
+class _LibraryData:
+    def __init__(
+        self, library: Path, files: Iterable[SoftwareFile], is_unchecked: Callable[[Path], bool]
+    ) -> None:
+        self._library, self._is_unchecked = library, is_unchecked
+        self._file_names: defaultdict[Path, set[str]] = defaultdict(set)  # By directory.
+        self._suffixes: defaultdict[Path, set[str]] = defaultdict(set)
+        self._nested_names: defaultdict[Path, set[str]] = defaultdict(set)  # In its subdirectories.
+        for path in (Path(file.path) for file in files if file.is_data):
+            if path != library:
+                self._file_names[path.parent].add(path.name)
+                self._suffixes[path.parent].add(path.suffix)
+                if path.parent != library:
+                    self._nested_names[path.parent.parent].add(path.name)
+        # A reader's empty log is not covered, and may get contents later.
+        self.entry_names = {
+            directory: {name for name in list_names(directory) if not name.endswith("-wal")}
+            | self._file_names.get(directory, set())
+            for directory in self._file_names.keys() | self._nested_names.keys()
+        }
+
+    def list_new_names(self, directory: Path) -> list[str]:
+        names = set(list_names(directory)) - self.entry_names[directory]
+        return [name for name in names if not name.startswith(".")]
+
+    def is_new_data(self, path: Path) -> bool:
+        if path.name.endswith("-wal"):
+            is_covered = path.name.removesuffix("-wal") in self._file_names[path.parent]
+            return is_covered and not is_reader_file(path) and not self._is_unchecked(path)
+        if os.path.isdir(path):
+            names = self._nested_names[path.parent].intersection(list_names(path))
+            return any(self._may_be_input(path / name) for name in names)
+        return bool(path.suffix) and path.suffix in self._suffixes[path.parent] and self._may_be_input(path)
+
+    def _may_be_input(self, path: Path) -> bool:
+        return not (_JOB_OUTPUT.search(str(path.relative_to(self._library))) or self._is_unchecked(path))
