@@ -1,0 +1,23 @@
+# The software checks mishandled a library's data files
+
+Independent testers (models) of the software checks found these on real clusters. The tests are in `tests/pipeline/test_software_changes.py`.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Jobs hard-linked a library's table, and nearly every attempt was discarded (a regression) | The link was gone at the check, which left only a new ctime | For a file that is not code, that counts only with a new mode or a modified directory | `test_temporary_hard_link_to_a_data_file_is_no_change` |
+| A cache that RECORD lists discarded every attempt, despite `unchecked_inputs` (a regression) | The key applied only to libraries without a RECORD | It applies to every file that is not code | `test_unchecked_inputs_exempts_a_distributions_data_but_not_its_code` |
+| A job's lock directory on `PYTHONPATH` discarded every attempt (a regression) | Any word of the code was taken for a package | Only an imported or found package counts | `test_lock_directory_on_the_module_path_is_no_change` |
+| A symbolic link to a package briefly shadowed another, and the release mixed results | inotify does not report a link as a directory | Any entry with a package's name counts | `test_package_that_briefly_shadows_another_is_a_change` |
+| A library got a new table in mid-campaign, and the release mixed results | Packages were searched only for new modules | `environment/new_data.py` marks results as `changed` | `test_new_version_of_a_data_file_marks_results_unless_it_is_unchecked` |
+| A reinstallation whose table came 15 s after its code refused the release | The next load waited only for code | It waits for data too | `test_reinstallation_is_incomplete_without_its_data` |
+| A worker restarted while jobs read a library's WAL database, which refused the release | The readers' `-shm` and empty `-wal` were in the digest | They are omitted, and a log with contents is a change | `test_readers_of_a_wal_database_change_no_digest` and the next |
+
+`test_earlier_load_is_still_checked_after_a_reload` (`tests/worker`) replaces a deleted test case: a reload for a data file must not end the checks of the running attempts.
+
+**Rejected.** Counting every new file of a library would refuse the release of each campaign whose jobs write a cache or log there. Hashing a data file after each new ctime would read it for every job that links it.
+
+**Cost.** A check reads the status of each data directory of a library without a RECORD. Jobs that add files like a library's own data refuse the release, unless `unchecked_inputs` lists the directory.
+An upgrade that removes a data file idles the worker for up to 60 s.
+
+**Open** (`tests/known_bugs/test_software.py`). A new data file that resembles no other is missed, as is an overwrite of data that keeps the size and modification time.
+A temporary hard link to a file of code still discards attempts, since it looks like an upgrade that `cp -p` reverted.
