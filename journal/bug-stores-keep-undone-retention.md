@@ -14,6 +14,9 @@ So does a store that meets a new leader after 60 s of silence, because a second 
 **Rejected.** Comparing only the current sequences misses a restored ledger that catches up between two heartbeats.
 Loading the table at every failover would send each store every block and repeat every sweep.
 
+**A store without a leader.** A tester (a model) of this fix restored the registries on other addresses, and left one store of each site with the old cluster file.
+No reply cleared its table, and it deleted accepted packs from the site's storage. A store now defers deletions after 20 s without a reply (`test_store_defers_deletions_while_no_leader_answers`).
+
 **Not covered.** A restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
 
 **Tests.** `test_restored_registry_ends_the_facts_of_the_undone_ledger` and `test_ordinary_failover_keeps_the_retention_table`.

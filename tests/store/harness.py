@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import hashlib
+import math
 from random import Random
 
 import msgspec
@@ -69,6 +70,7 @@ class FakeRegistry:
         self.log = []
         self.leader_token = self.initial_sequence = 0
         self.is_silent = False
+        self.admission_s = math.inf
         network.register_handler(SEND_HEARTBEAT, self._receive_heartbeat)
         network.register_handler(READ_ROWS, self._read_rows)
 
@@ -79,6 +81,7 @@ class FakeRegistry:
         return RetentionUpdate(
             len(self.retentions),
             self.retentions[heartbeat.ledger_sequence :],
+            admission_s=self.admission_s,
             leader_token=self.leader_token,
             initial_sequence=self.initial_sequence,
         )

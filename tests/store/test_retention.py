@@ -89,6 +89,25 @@ async def test_restored_registry_ends_the_facts_of_the_undone_ledger(initial_seq
 
 
 @simulate_test
+async def test_store_defers_deletions_while_no_leader_answers():
+    cluster = await start_cluster(sites=["lyra"])
+    registry = cluster.registries["lyra"]
+    completions = [complete_jobs(range(5)), complete_jobs(range(5), "duplicate")]
+    seal = await cluster.seal_completions(completions, 5)
+    await cluster.apply_retention(
+        "lyra", Retention("dr1", BLOCK, EPOCH, [(seal.manifest, PACK_KINDS)], False)
+    )
+    registry.admission_s = 0.6  # It expires before the next sweep.
+    await asyncio.sleep(1)
+    registry.is_silent = True
+    await asyncio.sleep(40)
+    assert all(map(cluster.list_holders, completions[1][0].packs))
+    registry.is_silent, registry.admission_s = False, 5
+    await asyncio.sleep(5)
+    assert not any(map(cluster.list_holders, completions[1][0].packs))
+
+
+@simulate_test
 async def test_ordinary_failover_keeps_the_retention_table():
     cluster = await start_cluster(sites=["lyra"])
     await cluster.apply_retention("lyra", Retention("dr1", 1, 2, None, False))

@@ -53,6 +53,8 @@ class Cleaner:
         if not self._inventory.retention.apply_update(update):
             return
         blocks = [(retention.campaign, retention.block) for retention in update.blocks]
+        blocks += self._inventory.deferred_blocks
+        self._inventory.deferred_blocks.clear()
         self._superseded_campaigns.update(summary.campaign for summary in update.superseded_campaigns)
         if blocks or update.superseded_campaigns:
             self._schedule_cleanup(blocks)

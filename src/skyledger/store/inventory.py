@@ -31,6 +31,7 @@ class Inventory(abc.ABC):
         self.unswept_blocks: dict[BlockKey, None] = {}  # Accepted, and not yet compared with the manifest.
         self.unreadable_files: dict[FileRef, FileRanges] = {}  # With the read that failed.
         self.cleanup_failures: dict[BlockKey, str] = {}  # Why a listing or a deletion failed.
+        self.deferred_blocks: dict[BlockKey, None] = {}  # Their deletions wait for a leader's reply.
         self._copies_in_flight: Counter[FileRef] = Counter()
 
     @property
@@ -114,6 +115,9 @@ class Inventory(abc.ABC):
     async def delete_refused(self, files: Iterable[FileRef]) -> None:
         """Delete those of the stored `files` that the retention table refuses."""
         for batch in split_batches(filter(self.retention.is_refused, files), DELETE_BATCH_FILES):
+            if get_time() >= self.admitted_until:  # A restore may have undone the table's facts meanwhile.
+                self.deferred_blocks.update(dict.fromkeys((file.campaign, file.block) for file in batch))
+                continue
             for file, error in (await self._delete_files(batch)).items():
                 self.cleanup_failures[file.campaign, file.block] = str(error)
 
