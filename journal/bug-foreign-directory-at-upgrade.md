@@ -47,7 +47,7 @@ Tests: `test_quorum_restored_from_a_backup_without_tokens_accepts_stores_and_no_
 **Fifth round.** A rehearsal on a copy of the cluster's own data shares its older nonces, so it was confirmed, and passed its tokens to a cluster that had none.
 
 - A node logs its nonce before it sends it. A peer therefore no longer confirms a ledger that has committed a nonce which that peer never drew. A peer that only lags still confirms it.
-- A node adopts tokens only from a quorum, from a majority of one site whose ledger it does not contradict, or if they include the token of a node that still waits. Otherwise a quorum without tokens draws its own.
+- A node adopts tokens from a quorum, from a majority of one site whose ledger it does not contradict, or if they include the token of a node that still waits.
 
 Requiring a quorum for every adoption was rejected, because the third site would wait whenever only one other site is up. Requiring peers to hold all committed nonces would make a lagging site block the start.
 A store needed no change: it deletes only on a fact about a named campaign, never because a ledger lacks one.
@@ -55,5 +55,18 @@ A store needed no change: it deletes only on a fact about a named campaign, neve
 The cost is that one confirmed peer no longer suffices. Tests: the two `rehearsal_on_copied_data` tests and `test_old_disks_of_the_cluster_are_confirmed`. On real processes, one directory of a
 rehearsal that ran a5ad806, 8131c54 or this build, and had cancelled the campaign, exited with code 4, and the release kept every file.
 
-**Limits.** A whole site with a rehearsal's directories and tokens exceeds the fault budget. To a site that has not run since the copy and sees no third site, it looks like one that was upgraded earlier.
+**Sixth round.** An independent tester (a model) of the core found two regressions of that rule, when only one holder of the tokens was up. The others distrusted it and drew a disjoint set,
+which refused every node with the current ledger, or they waited for a lost site.
+
+- The holder's log is now compared with every reply. Its tokens are adopted if a quorum's logs are consistent with it, and ignored only if a quorum's are not. In between, no set is drawn.
+- A draw needs R12's quorum: f+1 voters, by their runtime files, or all nodes of a site. A bare majority could consist of a restored node and one that was down, if the holder started a moment later. That was so before the fifth round too.
+
+Any two drawing quorums therefore share a node that kept its token, or the later one hears a holder. Tests: the three with `holder` in their names.
+
+The cost is that after a reboot, the first start needs all registry nodes of two sites, as the ledger does anyway.
+
+**Limits.** A rehearsal that ran only part of the registry nodes can look exactly like the cluster with old disks. If the nodes that it left out form a quorum with its directory, its tokens are adopted.
+If it ran two whole sites, the cluster has one of them and the third, and has not run since the copy, the nodes wait and name the directory.
+A disk that is restored between a draw and its node's next log write, without a reboot, still counts as a voter's.
+A whole site with a rehearsal's directories and tokens exceeds the fault budget. To a site that has not run since the copy and sees no third site, it looks like one that was upgraded earlier.
 A copy of data that is already stamped is covered only by [R12.9](bug-diverged-logs.md).

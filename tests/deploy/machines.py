@@ -22,6 +22,7 @@ class Machines:
         self.random = Random(seed)
         self.fabric = SimulatedFabric(fabric_cluster, self.random)
         self.disks = {name: SimulatedDisk() for name in fabric_cluster.nodes}
+        self.runtime_disks = {name: SimulatedDisk() for name in fabric_cluster.nodes}
         self.processes, self.formations, self.refusals = {}, {}, {}
         self._started_names = set()
 
@@ -39,6 +40,7 @@ class Machines:
                 self.random,
                 "derived",
                 is_seed_used=is_seed_used,
+                runtime_disk=self.runtime_disks[name],
             )
             self.processes[name] = process
             process.create_task(self._run_node(name))

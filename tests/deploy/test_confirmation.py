@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from contextlib import closing
 
 import pytest
 
@@ -11,7 +12,9 @@ from skyledger.net.certificates import create_certificates
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.node.confirmation import check_local_directories
 from skyledger.node.stamp import UNCONFIRMED_FILE, build_stamp, read_stamp, write_stamp
-from skyledger.raft.directory import LogRecord
+from skyledger.raft.directory import SEGMENT, GroupDirectory, LogRecord, RuntimeRecord, get_runtime_path
+from skyledger.raft.frames import read_frame, write_frame
+from skyledger.raft.quorum import Status
 from skyledger.raft.state import HardState
 from skyledger.raft.storage import initialize_group
 from skyledger.system.errors import SkyledgerError
@@ -21,11 +24,22 @@ from tests.simulation.loop import run_simulation
 STORES = [name for name in CLUSTER.nodes if name not in NAMES]
 
 
+def initialize_voter(machines, name, record):
+    """Give `name` a ledger with `record`, and the runtime file of a voter that has written it."""
+    disk, runtime_disk = machines.disks[name], machines.runtime_disks[name]
+    initialize_group(disk, "ledger", record)
+    with closing(disk.open_file(path := GroupDirectory(disk, "ledger").get_path(SEGMENT, 0))) as file:
+        checksum = read_frame(file, path, 0, LogRecord).checksum
+    runtime_disk.make_directory("ledger")
+    with closing(runtime_disk.open_file(path := get_runtime_path("ledger"), create=True)) as file:
+        write_frame(file, path, 0, RuntimeRecord(record.nonce, Status.VOTER, checksum))
+
+
 def create_upgraded_machines(foreign_names=()):
     machines = Machines()
     for index, name in enumerate(NAMES):
         entries = [(1, {NAMES[0]: 2 if name in foreign_names else 1}), (1, {name: 100 + index})]
-        initialize_group(machines.disks[name], "ledger", LogRecord(0, 0, HardState(1), 0, 0, 0, 0, entries))
+        initialize_voter(machines, name, LogRecord(0, 0, HardState(1), 0, 0, 0, 0, entries))
         write_derived_stamp(machines.disks[name], build_stamp(CLUSTER, name, "derived"))
     for name in STORES:
         write_derived_stamp(machines.disks[name], build_stamp(CLUSTER, name, "derived"))
@@ -240,7 +254,7 @@ def write_ledger(machines, name, *start_numbers, last_names=NAMES):
     entries[-1] = len(entries), {node: entries[-1][1][node] for node in last_names}
     record = LogRecord(0, entries[-1][1][name], HardState(len(entries)), len(entries), 0, 0, 0, entries)
     machines.disks[name].remove_directory("ledger")
-    initialize_group(machines.disks[name], "ledger", record)
+    initialize_voter(machines, name, record)
 
 
 async def run_nodes(machines, names):
@@ -294,6 +308,33 @@ def test_quorum_with_a_restored_site_draws_no_tokens_while_a_holder_answers(is_s
             assert f"{NAMES[2]} started earlier" in machines.formations[NAMES[8]].wait_reason
         await machines.start_nodes(NAMES[:2], duration_s=4)
         assert_shared_tokens(machines, NAMES)
+
+    run_simulation(run())
+
+
+@pytest.mark.parametrize("is_stamped_by_earlier_build", [False, True])
+def test_restored_node_draws_no_tokens_before_the_only_holder_of_its_site_starts(is_stamped_by_earlier_build):
+    async def run():
+        machines, backup = (create_stopped_machines(is_stamped_by_earlier_build) for _ in range(2))
+        await run_nodes(machines, NAMES[:5])
+        machines.disks[NAMES[4]] = backup.disks[NAMES[4]]
+        await machines.start_nodes(NAMES[4:], duration_s=4)
+        await machines.start_nodes([NAMES[3]], duration_s=4)
+        assert machines.list_started_nodes() == NAMES[3:]
+        assert_shared_tokens(machines, NAMES)
+
+    run_simulation(run())
+
+
+def test_two_rebooted_sites_with_an_empty_disk_draw_tokens():
+    async def run():
+        machines = create_upgraded_machines()
+        for disk in machines.runtime_disks.values():
+            disk.wipe()
+        machines.wipe_disks([NAMES[0]])
+        await machines.start_nodes(NAMES[:6], duration_s=4)
+        assert machines.list_started_nodes() == NAMES[:6]
+        assert_shared_tokens(machines, NAMES[1:6])
 
     run_simulation(run())
 

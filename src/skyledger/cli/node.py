@@ -95,7 +95,15 @@ def serve_registry(
     async def run_node(network: Network) -> None:
         derived_id = derive_cluster_id(cluster, cluster_path)
         formation = Formation(
-            name, cluster, network, disk, seed, Random(), derived_id, is_seed_used=is_seed_used
+            name,
+            cluster,
+            network,
+            disk,
+            seed,
+            Random(),
+            derived_id,
+            is_seed_used=is_seed_used,
+            runtime_disk=runtime_disk,
         )
         diagnostics = Diagnostics(
             name,

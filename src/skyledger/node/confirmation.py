@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.net.validation import NONCE_TOKEN_PREFIX, are_tokens_conflicting
-from skyledger.node.discovery import CALL_TIMEOUT_S, is_ledger_quorum
+from skyledger.node.discovery import CALL_TIMEOUT_S, build_ledger_membership, is_ledger_quorum
 from skyledger.node.stamp import (
     FOREIGN_DIRECTORY_REMEDY,
     NONCES_FILE,
@@ -31,6 +31,7 @@ from skyledger.node.stamp import (
 from skyledger.protocol.deployment import GET_LEDGER_NONCES, LedgerNonces, Stamp
 from skyledger.raft.directory import GroupDirectory
 from skyledger.raft.messages import LogSummary
+from skyledger.raft.quorum import Status
 from skyledger.raft.recovery import summarize_log
 from skyledger.system.clock import get_time
 from skyledger.system.disk import Disk
@@ -64,11 +65,17 @@ class DirectoryConfirmation:
     """Answers the peers of one stamped registry node, and compares its ledger with theirs."""
 
     def __init__(
-        self, cluster: ClusterConfig, network: Network, disk: Disk, get_stamp: Callable[[], Stamp]
+        self,
+        cluster: ClusterConfig,
+        network: Network,
+        disk: Disk,
+        runtime_disk: Disk | None,
+        get_stamp: Callable[[], Stamp],
     ) -> None:
         self._cluster = cluster
         self._network = network
         self._disk = disk
+        self._runtime_disk = runtime_disk
         self._get_stamp = get_stamp
         self._log = LogSummary()
         self._reread_at = -math.inf
@@ -85,9 +92,12 @@ class DirectoryConfirmation:
             matching = self._select_matching(replies)
             if tokens := self._choose_tokens(replies, matching):
                 return tokens
-            self._check_peers(matching, (node for node in replies if replies[node].is_confirmed))
+            self._check_peers(
+                matching, {node: reply for node, reply in replies.items() if reply.is_confirmed}
+            )
             condition = (
-                "a majority of two sites' registry nodes to confirm this upgraded directory; "
+                "a majority of two sites' registry nodes (at a site with a rebooted or restored node, all of "
+                "them) to confirm this upgraded directory; "
                 f"{', '.join(sorted(matching)) or 'none'} answered with the same ledger"
             )
             if holders := self._list_possible_holders(replies):
@@ -109,7 +119,9 @@ class DirectoryConfirmation:
         matching = self._select_matching(replies)
         if tokens := self._choose_tokens(replies, matching, _select_nonce_tokens(matching.values())):
             return tokens
-        self._check_peers(matching, (node for node in replies if replies[node].stamp.cluster_tokens))
+        self._check_peers(
+            matching, {node: reply for node, reply in replies.items() if reply.stamp.cluster_tokens}
+        )
         return ()
 
     async def save_nonces(self) -> None:
@@ -118,6 +130,7 @@ class DirectoryConfirmation:
 
     def _select_matching(self, replies: Mapping[str, LedgerNonces]) -> dict[str, LedgerNonces]:
         """A copy of the cluster shares the nonces from before the copy, so one common nonce is not enough."""
+        replies = _select_nonempty_logs(replies)
         contradicting = {node for node in replies if _is_contradicted(self._log, node, replies[node].log)}
         if is_ledger_quorum(self._cluster, contradicting):
             return {}
@@ -127,8 +140,8 @@ class DirectoryConfirmation:
             if node not in contradicting and reply.log.nonces & self._log.nonces
         }
 
-    def _check_peers(self, matching: Collection[str], started_nodes: Iterable[str]) -> None:
-        if is_ledger_quorum(self._cluster, (node for node in started_nodes if node not in matching)):
+    def _check_peers(self, matching: Collection[str], started: Mapping[str, LedgerNonces]) -> None:
+        if is_ledger_quorum(self._cluster, _select_nonempty_logs(started).keys() - matching):
             raise NodeRefusedError(_describe_foreign_directory(self._get_stamp().node))
 
     def _choose_tokens(
@@ -146,15 +159,23 @@ class DirectoryConfirmation:
         for node, stamp in stamps.items():
             if stamp.cluster_tokens and self._are_tokens_trusted(node, replies, node_tokens.values()):
                 return stamp.cluster_tokens
-        if is_ledger_quorum(self._cluster, node_tokens) and not self._list_possible_holders(replies):
+        if self._can_draw_tokens(replies, node_tokens) and not self._list_possible_holders(replies):
             return tuple(sorted({*node_tokens.values(), *nonce_tokens}))
         return ()
+
+    def _can_draw_tokens(self, replies: Mapping[str, LedgerNonces], pending_nodes: Iterable[str]) -> bool:
+        """R12's quorum: a node that is not a voter may have lost tokens that a silent peer holds."""
+        statuses = dict.fromkeys(replies, Status.BLANK) | {
+            node: Status.VOTER if replies[node].log.is_voter else Status.RECOVERING for node in pending_nodes
+        }
+        return build_ledger_membership(self._cluster).has_quorum(statuses)
 
     def _list_possible_holders(self, replies: Mapping[str, LedgerNonces]) -> list[str]:
         """Return the nodes whose `cluster_tokens` may be this cluster's, as no quorum disputes their log.
 
         A new set might not intersect theirs, because a node that is restored from a backup has a new token.
         """
+        replies = _select_nonempty_logs(replies)
         return [
             node
             for node, reply in replies.items()
@@ -171,7 +192,7 @@ class DirectoryConfirmation:
         """
         if is_ledger_quorum(self._cluster, _select_consistent_nodes(holder, replies)):
             return True
-        tokens = replies[holder].stamp.cluster_tokens
+        tokens, replies = replies[holder].stamp.cluster_tokens, _select_nonempty_logs(replies)
         holders = {
             node
             for node, reply in replies.items()
@@ -187,12 +208,12 @@ class DirectoryConfirmation:
     async def _poll_nodes(self) -> dict[str, LedgerNonces]:
         nodes = self._cluster.list_registry_nodes(self._cluster.sites)
         results = await asyncio.gather(*map(self._fetch_nonces, nodes))
-        return {node: reply for node, reply in zip(nodes, results, strict=True) if reply and reply.log.nonces}
+        return {node: reply for node, reply in zip(nodes, results, strict=True) if reply}
 
     async def read_nonces(self) -> frozenset[int]:
         async with self._read_lock:
             if not self._log.nonces or get_time() >= self._reread_at:  # A blank node has none at first.
-                log = await asyncio.to_thread(_summarize_ledger, self._disk)
+                log = await asyncio.to_thread(_summarize_ledger, self._disk, self._runtime_disk)
                 self._log = replace(log, nonces=log.nonces | self._log.nonces)
                 self._reread_at = get_time() + NONCES_LIFETIME_S
             return self._log.nonces
@@ -227,6 +248,11 @@ def _is_contradicted(log: LogSummary, peer: str, peer_log: LogSummary) -> bool:
     return nonce is not None and nonce not in peer_log.nonces | peer_log.own_nonces
 
 
+def _select_nonempty_logs(replies: Mapping[str, LedgerNonces]) -> dict[str, LedgerNonces]:
+    """An empty log neither confirms nor contradicts another."""
+    return {node: reply for node, reply in replies.items() if reply.log.nonces}
+
+
 def _select_consistent_nodes(node: str, replies: Mapping[str, LedgerNonces]) -> set[str]:
     """Return the nodes whose log can have the same history as that of `node`."""
     log = replies[node].log
@@ -246,9 +272,9 @@ def _select_nonce_tokens(replies: Iterable[LedgerNonces]) -> list[str]:
     return [f"{NONCE_TOKEN_PREFIX}{nonce:x}" for nonce in nonces[:MAX_NONCE_TOKENS]]
 
 
-def _summarize_ledger(disk: Disk) -> LogSummary:
+def _summarize_ledger(disk: Disk, runtime_disk: Disk | None = None) -> LogSummary:
     saved_nonces = map(int, filter(bytes.isdigit, (read_file(disk, NONCES_FILE) or b"").split()))
-    log = summarize_log(GroupDirectory(disk, LEDGER_DIRECTORY))
+    log = summarize_log(GroupDirectory(disk, LEDGER_DIRECTORY), runtime_disk)
     return replace(log, nonces=log.nonces.union(saved_nonces))
 
 

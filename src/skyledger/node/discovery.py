@@ -31,9 +31,12 @@ class TokenConflictError(ForeignClusterError):
     """The running cluster has this process's id and other `cluster_tokens`, possibly after a restore."""
 
 
+def build_ledger_membership(cluster: ClusterConfig) -> Membership:
+    return Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.sites})
+
+
 def is_ledger_quorum(cluster: ClusterConfig, nodes: Iterable[str]) -> bool:
-    membership = Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.sites})
-    return membership.has_quorum(dict.fromkeys(nodes, Status.VOTER))
+    return build_ledger_membership(cluster).has_quorum(dict.fromkeys(nodes, Status.VOTER))
 
 
 class Discovery:

@@ -77,6 +77,7 @@ class Formation:
         derived_id: str | None = None,
         *,
         is_seed_used: bool = False,
+        runtime_disk: Disk | None = None,
     ) -> None:
         """`derived_id` is the cluster id that `cluster upgrade` computes from this cluster's CAs."""
         self._derived_id = derived_id
@@ -85,6 +86,7 @@ class Formation:
         self._cluster = cluster
         self._network = network
         self._disk = disk
+        self._runtime_disk = runtime_disk
         self._seed = seed
         self._is_seed_used = is_seed_used
         self._random = random
@@ -152,7 +154,7 @@ class Formation:
     async def _confirm_directory(self) -> None:
         if self._node.role == Role.REGISTRY:
             self._confirmation = DirectoryConfirmation(
-                self._cluster, self._network, self._disk, lambda: self._stamp
+                self._cluster, self._network, self._disk, self._runtime_disk, lambda: self._stamp
             )
         if not await asyncio.to_thread(is_confirmed, self._disk):
             tokens = await self._wait_for_confirmation()

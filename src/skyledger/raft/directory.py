@@ -47,6 +47,10 @@ class RuntimeRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown
     frame_checksum: int
 
 
+def get_runtime_path(name: str) -> str:
+    return f"{name}/runtime"
+
+
 @contextmanager
 def convert_sync_error(path: str) -> Iterator[None]:
     """R12.5: a failed fsync must not be retried like a failed write, even if it reports a full disk."""

@@ -10,14 +10,17 @@ from skyledger.raft.directory import (
     SNAPSHOT,
     GroupDirectory,
     LogRecord,
+    RuntimeRecord,
     SnapshotRecord,
     convert_sync_error,
+    get_runtime_path,
 )
 from skyledger.raft.errors import CorruptionError
 from skyledger.raft.frames import Frame, is_final_frame, open_required_file, read_frame
 from skyledger.raft.log import Entry, Log, Payload, Snapshot
 from skyledger.raft.messages import LogSummary
-from skyledger.system.disk import File
+from skyledger.raft.quorum import Status
+from skyledger.system.disk import Disk, File
 
 logger = logging.getLogger(__name__)
 
@@ -54,8 +57,18 @@ def recover_log(directory: GroupDirectory) -> RecoveredLog:
     return log
 
 
-def summarize_log(directory: GroupDirectory) -> LogSummary:
+def read_runtime_record(runtime_disk: Disk, name: str) -> RuntimeRecord | None:
+    path = get_runtime_path(name)
+    try:
+        with closing(open_required_file(runtime_disk, path)) as file:
+            return read_frame(file, path, 0, RuntimeRecord).record
+    except CorruptionError:
+        return None
+
+
+def summarize_log(directory: GroupDirectory, runtime_disk: Disk | None = None) -> LogSummary:
     """Read the intact frames and snapshots, without changing the directory."""
+    runtime = read_runtime_record(runtime_disk, directory.name) if runtime_disk else None  # The log may grow.
     if directory.name not in directory.disk.list_directory(""):
         return LogSummary()
     frames: list[Frame[LogRecord]] = []
@@ -77,8 +90,18 @@ def summarize_log(directory: GroupDirectory) -> LogSummary:
     except CorruptionError:
         return summary
     commit_index = max(frames[-1].record.commit_index, snapshot.index)
+    is_voter = any(
+        runtime == RuntimeRecord(frame.record.nonce, Status.VOTER, checksum)
+        for frame in frames
+        for checksum in (frame.checksum, frame.record.previous_checksum)
+    )
     return LogSummary(
-        summary.nonces, summary.own_nonces, snapshot.index, commit_index, log.collect_nonces(commit_index)
+        summary.nonces,
+        summary.own_nonces,
+        snapshot.index,
+        commit_index,
+        log.collect_nonces(commit_index),
+        is_voter,
     )
 
 

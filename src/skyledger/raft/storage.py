@@ -13,13 +13,14 @@ from skyledger.raft.directory import (
     RuntimeRecord,
     SnapshotRecord,
     convert_sync_error,
+    get_runtime_path,
 )
 from skyledger.raft.errors import CorruptionError
 from skyledger.raft.frames import Frame, RecordT, open_required_file, read_frame, write_frame
 from skyledger.raft.log import Payload, Snapshot, StoredPayloads
 from skyledger.raft.nonces import build_nonce, get_incarnation
 from skyledger.raft.quorum import Status
-from skyledger.raft.recovery import recover_log
+from skyledger.raft.recovery import read_runtime_record, recover_log
 from skyledger.raft.state import HardState, RecoveredState, Write
 from skyledger.system.disk import Disk
 from skyledger.system.errors import InputError
@@ -48,7 +49,7 @@ class LogStorage:
     def __init__(self, disk: Disk, runtime_disk: Disk, name: str, segment_bytes: int) -> None:
         self._directory = GroupDirectory(disk, name)
         self._runtime_disk = runtime_disk
-        self._runtime_path = f"{name}/runtime"
+        self._runtime_path = get_runtime_path(name)
         self._segment_bytes = segment_bytes
         self._lock = threading.Lock()
         self._is_closed = False
@@ -169,11 +170,7 @@ class LogStorage:
         )
 
     def _read_runtime_record(self) -> RuntimeRecord | None:
-        try:
-            with closing(open_required_file(self._runtime_disk, self._runtime_path)) as file:
-                return read_frame(file, self._runtime_path, 0, RuntimeRecord).record
-        except CorruptionError:
-            return None
+        return read_runtime_record(self._runtime_disk, self._directory.name)
 
     def _write_runtime_record(self, record: RuntimeRecord) -> None:
         """The directory may be deleted at any time. That is safe: without a record, the restart is cold."""
