@@ -90,3 +90,4 @@ The cost is that any pipe into an interpreter binds that language's scripts, and
 The same tester upgraded a program that only a selected script names, and the mixed release verified: the environment followed neither reachable scripts nor those in `files` that no word names.
 Their programs, modules and variables now count as a library's do (`_add_selectable_scripts`). Following them like the stage's own code would leave the stage without any digest
 if a pilot script in the directory uses `module load`. The cost is that a change to a program of a script that never runs also counts, until `unchecked_inputs` lists that script.
+Also, `unchecked_inputs = ["{pipeline}/PATH"]` was accepted but exempted no data file, because only scripts expanded the placeholder. `build_unchecked_filter` now does so for the environment.

@@ -255,3 +255,26 @@ def test_absolute_path_under_a_sites_directory_names_the_submitted_script(direct
 )
 def test_number_sign_in_a_word_starts_no_comment(directory, line):
     assert pin_stage(directory, f"{line}; . $HERE/steps/flat.sh").image.files == ("steps/flat.sh",)
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+@pytest.mark.parametrize("name", ["caching_stage/cache.json", "cache.json"])
+def test_unchecked_data_file_may_be_relative_to_the_pipeline(directory, name, is_linked):
+    (directory / "caching_stage").mkdir()
+    (directory / "caching_stage/__init__.py").write_text(
+        "ROOT = Path(__file__).resolve().parent.parent\nPATH = ROOT / 'cache.json'"
+    )
+    (directory / name).write_text("{}")
+    if is_linked:
+        (directory.parent / "link").symlink_to(directory)
+        directory = directory.parent / "link"
+    for unchecked_inputs, expected_count in [((), 2), ((f"{{pipeline}}/{name}",), 1)]:
+        image = StageSpec(("image",), function="caching_stage:run", unchecked_inputs=unchecked_inputs)
+        spec = pin_pipeline(replace(pin_stage(directory, "", "patch.sh"), image=image), directory)
+        digests = set()
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.syspath_prepend(directory)
+            for text in ("[1]", "[22]"):
+                (directory / name).write_text(text)
+                digests.add(measure_environments(spec, directory)[0].digest)
+        assert len(digests - {""}) == expected_count

@@ -7,7 +7,7 @@ import hashlib
 import os
 import re
 import stat
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -24,7 +24,7 @@ from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import describe_site_scripts, find_code_files, find_stage_files
 from skyledger.pipeline.wal_databases import is_reader_file
-from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 
 MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
 MAX_PATH_LENGTH = 4096
@@ -45,10 +45,18 @@ _PARENT_ACCESS = re.compile(r"\.parent\b|\bdirname\b|\.parents\[(\d)")
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
 
 
+def build_unchecked_filter(stage: StageSpec, directory: Path | None) -> Callable[[Path], bool]:
+    """Return a predicate for the paths under `unchecked_inputs`, in which `{pipeline}` is `directory`."""
+    roots = {str(directory), os.path.realpath(directory)} if directory else {"{pipeline}"}
+    prefixes = {item.replace("{pipeline}", root, 1) for item in stage.unchecked_inputs for root in roots}
+    return lambda path: any(map(path.is_relative_to, prefixes))
+
+
 class DataFinder:
     def __init__(self, spec: PipelineSpec, stage_name: str, directory: Path | None) -> None:
         self._stage, parameters = spec.stages[stage_name], spec.get_parameters(stage_name)
         self._directory = directory
+        self._is_unchecked = build_unchecked_filter(self._stage, directory)
         self._script_lines = describe_site_scripts(spec, stage_name, directory)
         stage_paths = [path for paths in find_stage_files(spec, stage_name, directory) for path in paths]
         modules = [path for path in find_code_files(spec, directory).values() if path.suffix == ".py"]
@@ -126,9 +134,6 @@ class DataFinder:
                     names[path] = str(path)
         find_paths = partial(find_adjacent_paths, self._sources, self._setting_references.words, directory)
         return names | read_mount("a path beside the stage's code", find_paths)
-
-    def _is_unchecked(self, path: Path) -> bool:
-        return any(map(path.is_relative_to, self._stage.unchecked_inputs))
 
     def _is_undeclared_input(self, path: Path, root: Path) -> bool:
         if (

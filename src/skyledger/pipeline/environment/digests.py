@@ -16,7 +16,7 @@ from itertools import chain
 from pathlib import Path
 
 from skyledger.pipeline.environment.changes import PathSnapshot, find_written_path
-from skyledger.pipeline.environment.data_files import DataFinder
+from skyledger.pipeline.environment.data_files import DataFinder, build_unchecked_filter
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.mounts import MountTimeoutError
@@ -190,10 +190,8 @@ def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Env
 def _measure_stage(
     spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
 ) -> Environment:
-    def is_unchecked(path: Path) -> bool:
-        return any(map(path.is_relative_to, stage.unchecked_inputs))
-
     stage = spec.stages[stage_name]
+    is_unchecked = build_unchecked_filter(stage, directory)
     labels, groups = _read_declaration(stage.environment, directory) if stage.environment else ([], [])
     if not spec.code_digest:
         return Environment(labels if stage.environment else [f"python {platform.python_version()}"], groups)
