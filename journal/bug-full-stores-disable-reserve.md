@@ -10,3 +10,7 @@ on the wrong guess that workers would take no more jobs. It leased several more 
 **Fix.** If too few stores are writable, the leader uses the last reports of all.
 
 **Test.** `test_campaign_finishes_with_small_disks`, whose three cases stalled.
+
+**Open.** Imports and other sites' copies still ignore the reserve. In 18 further simulations, all 12 with 1,000 kB or more for each store finished. With 800 kB, where the largest shard's inputs
+take over half of a site's space, 3 of 6 stalled: both with all three sites that small, and one with a 20 s cut. `test_sites_whose_stores_hold_two_large_shards_finish` is the expected failure.
+Refusing copies below the reserve was rejected without a trial: if every site is below it, nothing is accepted and no space is freed. A fix must move accepted borders out of a full site.

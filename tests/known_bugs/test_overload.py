@@ -9,8 +9,9 @@ from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.sites import OFFER_BLOCK
 from tests.simulation.cluster import run_cluster
 from tests.simulation.overload import Bottleneck
-from tests.simulation.settings import LYRA, ONLY_LYRA, Settings
+from tests.simulation.settings import LYRA, ONLY_LYRA, SITES, Settings
 from tests.simulation.test_overload import measure_overload
+from tests.simulation.test_store_space import LimitedDisks, build_settings, submit_small_shards
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
@@ -36,3 +37,15 @@ def test_jobs_that_outrun_their_acceptance_do_not_fill_the_stores():
     policy = Policy(keep_intermediates=False)
     run_cluster(run_script, Settings(shares=ONLY_LYRA, policy=policy, pipeline=pipeline))
     assert min(disk.get_free_bytes() for disk in disks) > pipeline["image_bytes"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="2.19: borders and other sites' copies ignore the reserve")
+def test_sites_whose_stores_hold_two_large_shards_finish():
+    async def run_script(cluster):
+        for site in SITES:
+            LimitedDisks(cluster, site, 800_000)
+        await asyncio.sleep(2)
+        await submit_small_shards(cluster)
+        await cluster.wait_for_acceptance()
+
+    run_cluster(run_script, build_settings(seed=370002))
