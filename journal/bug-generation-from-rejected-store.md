@@ -8,4 +8,8 @@
 
 **Fix.** A store that disagrees with its witnesses reports no written generation, and forgets an unreported one.
 
+**Second fix.** A second reader (a model) found that a store could still report its generation in the up to 5 s between its witnesses' rejection and its own (1 of 80 schedules).
+A rejected witness now abstains, and the writer then compares probes before it reports. That costs one more comparison for each generation while a store is rejected.
+The test is `test_private_copy_is_not_recorded_before_its_store_has_compared_probes`.
+
 **Wrong guess.** Witnesses that were still starting had not approved by their silence.

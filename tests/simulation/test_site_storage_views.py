@@ -240,6 +240,20 @@ def test_stores_that_all_disagree_stay_out_of_service_until_they_agree(store_cou
     run_script()
 
 
+@pytest.mark.slow
+@simulate_cluster(**AT_LYRA, store_count=3, worker_count=0, seed=370009)
+async def test_private_copy_is_not_recorded_before_its_store_has_compared_probes(cluster):
+    filesystem, operator = cluster.filesystems[LYRA], cluster.operators[LYRA]
+    await asyncio.sleep(7.43)  # Two stores are then rejected before the third writes a generation.
+    for host in cluster.list_hosts(LYRA, Role.STORE):
+        filesystem.old_copies[host.name] = filesystem.disk.copy()
+    await asyncio.sleep(20)
+    assert (await operator.get_status()).sites[LYRA].store_count == 0
+    filesystem.old_copies.clear()
+    await asyncio.sleep(15)
+    assert (await operator.get_status()).sites[LYRA].store_count == 3
+
+
 @simulate_cluster(**AT_LYRA, worker_count=0)
 async def test_write_is_confirmed_by_stores_that_cached_a_failed_lookup(cluster):
     file, contents = make_file(100)

@@ -1,5 +1,6 @@
 """Calls with which a site's hosts check that they use the same storage (R16.4)."""
 
+import enum
 from typing import cast
 
 from skyledger.config.cluster import Role
@@ -26,6 +27,14 @@ class MountReport(Message, frozen=True):
     is_rejected: bool  # The store has lost a comparison, and has not returned to service.
 
 
+class GenerationVote(enum.IntEnum):
+    """The least of the witnesses' votes applies."""
+
+    OBJECT = 0  # The store reads `previous` but not `following`.
+    ABSTAIN = 1  # The store has been outvoted.
+    APPROVE = 2
+
+
 class GenerationChange(Message, frozen=True):
     """R16.5: `following` is written to the copy of the storage that has `previous`."""
 
@@ -45,9 +54,8 @@ DESCRIBE_MOUNT = Method(
 )
 # The reply is whether the store sees the files. One that is out of service may have the right copy.
 FIND_FILES = Method("store.find_files", list[FileRef], bool, (Role.STORE,), is_diagnostic=True)
-# The reply is False if the store has not been outvoted, and reads `previous` but not `following`.
 REVIEW_GENERATION = Method(
-    "store.review_generation", GenerationChange, bool, (Role.STORE,), is_diagnostic=True
+    "store.review_generation", GenerationChange, GenerationVote, (Role.STORE,), is_diagnostic=True
 )
 # Grants or renews the permit to write the files. The caller writes only if it reads the reply on the storage.
 # The reply is None while the write is queued, and the next call keeps its position.

@@ -6,10 +6,11 @@ Stores keep writing numbered files, and the registry commits the latest number. 
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.protocol.site_storage import REVIEW_GENERATION, GenerationChange
+from skyledger.protocol.site_storage import REVIEW_GENERATION, GenerationChange, GenerationVote
 from skyledger.protocol.storage import RetentionUpdate
 from skyledger.store.site_monitor import MAX_WITNESSES, WITNESS_TIMEOUT_S, StorageMonitor
 from skyledger.store.site_storage import report_throttling
@@ -60,34 +61,40 @@ class GenerationTracker:
         with report_throttling(self._storage.address.url):
             return await self._storage.start_read(partial(self._storage.find_generation_failure, generation))
 
-    async def run(self) -> None:
+    async def run(self, compare_probes: Callable[[], Awaitable[None]]) -> None:
         while True:
             change = await self._requested_changes.get()
             try:
-                if change.previous == self._generation and await self._write_generation(change):
-                    # Rejected witnesses approve any change, even that of another rejected store.
+                if change.previous != self._generation:
+                    continue
+                if (vote := await self._write_generation(change)) is GenerationVote.ABSTAIN:
+                    await compare_probes()  # This store may be the next to be rejected.
+                if vote is not GenerationVote.OBJECT:
                     is_trusted = self.is_verified and self._monitor.mount_failure is None
                     self.written_change = change if is_trusted else None
             except (OSError, RpcError) as error:  # The leader asks again.
                 logger.debug("cannot write generation %d: %s", change.following, error)
 
-    async def _write_generation(self, change: GenerationChange) -> bool:
+    async def _write_generation(self, change: GenerationChange) -> GenerationVote:
         """Return whether the registry may record it. A store on a fresh copy must not exclude the others."""
         await self.verify_storage()
         await asyncio.to_thread(self._storage.write_generation, change)
         await self.verify_storage()  # The mount may have changed before or after the write.
         if await self._find_failure(change.following):
-            return False
+            return GenerationVote.OBJECT
         witnesses = self._monitor.list_witnesses()[:MAX_WITNESSES]
-        return all(await gather_results(self._request_review(store, change) for store in witnesses))
+        votes = await gather_results(self._request_review(store, change) for store in witnesses)
+        return min(votes, default=GenerationVote.APPROVE)
 
-    async def _request_review(self, store: str, change: GenerationChange) -> bool:
+    async def _request_review(self, store: str, change: GenerationChange) -> GenerationVote:
         try:
             return await self._network.call(store, REVIEW_GENERATION, change, timeout_s=WITNESS_TIMEOUT_S)
         except RpcError as error:
-            return not error.is_overload
+            return GenerationVote.OBJECT if error.is_overload else GenerationVote.APPROVE
 
-    async def _review_change(self, _caller: Identity, change: GenerationChange) -> bool:
-        if self._monitor.is_rejected or await self._find_failure(change.following) is None:
-            return True
-        return await self._find_failure(change.previous) is not None
+    async def _review_change(self, _caller: Identity, change: GenerationChange) -> GenerationVote:
+        if self._monitor.is_rejected:
+            return GenerationVote.ABSTAIN
+        if await self._find_failure(change.following) and not await self._find_failure(change.previous):
+            return GenerationVote.OBJECT
+        return GenerationVote.APPROVE

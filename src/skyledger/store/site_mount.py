@@ -48,6 +48,7 @@ class MountVerifier:
         self._write_at = get_time()
         self._confirming_stores: list[str] = []  # The witnesses that answer and are not known to disagree.
         self._has_compared = asyncio.Event()
+        self._check_lock = asyncio.Lock()
 
     def register_handlers(self, network: Network) -> None:
         self.generations.register_handlers(network)
@@ -57,17 +58,21 @@ class MountVerifier:
     async def run(self, request_repair: Callable[[], None]) -> None:
         while True:
             if self._monitor.has_marker:
-                if (is_due := get_time() >= self._write_at) or self.write_failure:
-                    await self._write_probe()
-                    self._write_at = get_time() + WRITE_INTERVAL_S
-                if is_due or not self.generations.is_verified:
-                    await self._verify_generation()
-                if is_due or not (self._is_verified and self._confirming_stores):
-                    await self._compare_probes()
+                await self.check_probes()
                 if self._needs_repair:  # The storage was restored, or this store has used another copy.
                     self._needs_repair = False
                     request_repair()
             await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def check_probes(self, *, is_forced: bool = False) -> None:
+        async with self._check_lock:  # An earlier comparison must not end after a later write.
+            if (is_due := is_forced or get_time() >= self._write_at) or self.write_failure:
+                await self._write_probe()
+                self._write_at = get_time() + WRITE_INTERVAL_S
+            if is_due or not self.generations.is_verified:
+                await self._verify_generation()
+            if is_due or not (self._is_verified and self._confirming_stores):
+                await self._compare_probes()
 
     async def _verify_generation(self) -> None:
         had_failure = self._monitor.generation_failure is not None

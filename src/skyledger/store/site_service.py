@@ -48,7 +48,7 @@ class SiteStorageService:
         self._writes.register_handlers(network)
         tasks.create_task(self.monitor.run())
         tasks.create_task(self._verifier.run(self.inventory.request_repair))
-        tasks.create_task(self.generations.run())
+        tasks.create_task(self.generations.run(lambda: self._verifier.check_probes(is_forced=True)))
         tasks.create_task(self.inventory.run_cross_checks(client))
 
     def get_status(self) -> StorageStatus:
