@@ -45,7 +45,8 @@ def stamp_directories(
                         f"{directories[name]} has no stamp although {name} was upgraded before, so it is "
                         "a restored backup, possibly of another cluster. Move it away, and its peers "
                         "refill an empty directory. "
-                        f"Only to repeat the upgrade of the whole cluster, delete {markers[name]}"
+                        "Only to repeat the upgrade of a whole site or cluster that was restored from "
+                        f"its own backup, delete {markers[name]}"
                     )
                 locks.enter_context(lock_data_directory(directories[name]))
             # A directory with the derived id and no marker was upgraded elsewhere, possibly in a rehearsal.
