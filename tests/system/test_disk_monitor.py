@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import errno
 import os
+import shutil
 import threading
 import time
+from unittest import mock
 
 import pytest
 
@@ -76,3 +78,11 @@ def test_io_error_is_a_failure_and_a_full_disk_is_not(tmp_path, monkeypatch, har
     codes = [errno.EIO]
     monkeypatch.setattr(os, "fsync", fail_sync)
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(("total_bytes", "expected_free_bytes"), [(0, None), (4096, 0)])
+def test_filesystem_without_a_size_is_not_full(tmp_path, monkeypatch, total_bytes, expected_free_bytes):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: mock.Mock(total=total_bytes, free=0))
+    monitor = disk_monitor.DiskMonitor(LocalDisk(tmp_path), "temporary/probe")
+    assert monitor._run_probe() is None
+    assert monitor.free_bytes == expected_free_bytes

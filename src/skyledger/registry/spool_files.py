@@ -5,6 +5,7 @@ the node's nonce survives. The markers thus list the files for which that nonce 
 """
 
 import logging
+import math
 import re
 from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
@@ -79,8 +80,8 @@ class SpoolDirectory:
             raise
         self._create_marker(file)
 
-    def get_free_bytes(self) -> int:
-        return self._disk.get_free_bytes()
+    def get_free_bytes(self) -> float:
+        return math.inf if (free_bytes := self._disk.get_free_bytes()) is None else free_bytes
 
     def remove_files(self, files: list[SpoolFile]) -> None:
         for path in map(format_path, files):

@@ -74,7 +74,7 @@ class StagingArea:
         """Return whether `size` more bytes and a margin fit. Only a write detects a quota."""
         path = f"{TEMPORARY_DIRECTORY}/probe"
         try:
-            if self._disk.get_free_bytes() < size:
+            if (free_bytes := self._disk.get_free_bytes()) is not None and free_bytes < size:
                 return False
             create_directories(self._disk)
             with closing(self._disk.open_file(path, create=True)) as handle:

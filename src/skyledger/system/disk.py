@@ -66,7 +66,8 @@ class Disk(Protocol):
     def remove_directory(self, path: str) -> None:
         """Remove `path` and its contents."""
 
-    def get_free_bytes(self) -> int: ...
+    def get_free_bytes(self) -> int | None:
+        """Return None if the filesystem reports no size, as ramfs and some FUSE filesystems do."""
 
     def get_device_id(self) -> int:
         """On one host, disks with equal ids share their free space."""
@@ -151,8 +152,9 @@ class LocalDisk:
     def remove_directory(self, path: str) -> None:
         shutil.rmtree(self._prefix + path)
 
-    def get_free_bytes(self) -> int:
-        return shutil.disk_usage(self._prefix).free
+    def get_free_bytes(self) -> int | None:
+        usage = shutil.disk_usage(self._prefix)
+        return usage.free if usage.total else None
 
     def get_device_id(self) -> int:
         return Path(self._prefix).stat().st_dev
