@@ -17,3 +17,14 @@ that other words name. A directory or name prefix that ends a joined path counts
 
 The same tester read that `1.fits.xz` in a row was not taken for a path, so a successor reused its job. More suffixes count now, as does any suffix after a known one or after a directory.
 Counting every suffix would rerun campaigns for bands such as `SDSS.g`. The test is `test_undeclared_path_column_reruns_the_image_stage`.
+
+## Second round
+
+An independent tester (a model) of that fix found both kinds of error.
+
+- `ROOT / FLAT_DIRECTORY / name`, `with_name("flats")` and `FLATS="$(dirname "$0")/flats"` reused stale results, since only literal operands and words with a final slash counted.
+  Modules' string constants, `with_name`, and paths after a shell script's own directory now count too.
+- `Path.cwd() / "data"`, or `mkdir data/` in a script with awk's `$0`, covered the cluster's `data/` beside the code, so no job was reused. A join to a working or temporary directory
+  is now skipped, as is an awk program's `$0`. A root of unknown origin, such as an argument, still counts, because missing it would reuse stale results.
+
+The tests are those above, and `test_digest_omits_a_directory_that_is_joined_to_another_root`.

@@ -231,17 +231,32 @@ def test_digest_covers_a_setting_that_resembles_an_omitted_variable(
         ("os.path.join(os.path.dirname(__file__), 'data', name)", "pipeline/data/g.txt"),
         ("os.path.join(os.path.dirname(__file__), '..', 'data', 'g.txt')", "data/g.txt"),
         ("Path(__file__).parent.parent / 'data' / 'g.txt'", "data/g.txt"),
+        ("FLATS = 'data'\nPath(__file__).parent / FLATS / name", "pipeline/data/g.txt"),
+        ("import locations\nlocations.BASE / locations.DATA / name", "pipeline/data/g.txt"),
+        ("Path(__file__).with_name('data') / name", "pipeline/data/g.txt"),
+        ("base = Path.cwd()\nbase = Path(__file__).parent\nbase / 'data' / name", "pipeline/data/g.txt"),
+        ("base = Path.cwd()\ndef read(base):\n base / 'data' / name\nread(__file__)", "pipeline/data/g.txt"),
         ("Path(__file__).parents[1].joinpath('data', name)", "data/g.txt"),
     ],
 )
 def test_digest_covers_a_path_relative_to_the_code(installation, source, name):
-    installation.write_files({name: "1", "pipeline/locations.py": "BASE = Path(__file__).parent"})
+    installation.write_files(
+        {name: "1", "pipeline/locations.py": "BASE = Path(__file__).parent\nDATA = 'data'"}
+    )
     installation.write_files(build_stage_file(source))
     installation.check_coverage(FUNCTION, name)
 
 
-def test_digest_covers_a_directory_beside_a_shell_script(installation):
-    installation.write_files(build_wrapper_file('tool "$(dirname "$0")/data/$BAND.txt"'))
+@pytest.mark.parametrize(
+    "source",
+    [
+        'tool "$(dirname "$0")/data/$BAND.txt"',
+        'FLATS="$(dirname "$0")/data"; tool "$FLATS/$BAND.txt"',
+        'HERE=$(cd "${0%/*}" && pwd)\ntool --flats "${HERE}"/data',
+    ],
+)
+def test_digest_covers_a_directory_beside_a_shell_script(installation, source):
+    installation.write_files(build_wrapper_file(source))
     installation.write_files({"pipeline/data/g.txt": "1"})
     installation.check_coverage(WRAPPER, "pipeline/data/g.txt")
 
@@ -253,3 +268,20 @@ def test_digest_omits_unnamed_files_beside_the_code(installation):
     names = ["pipeline/data/r.txt", "pipeline/catalog/1.txt", "pipeline/notes.txt", "notes.txt"]
     installation.write_files(dict.fromkeys(names, "1"))
     assert installation.measure_stage(FUNCTION).digest == digest != ""
+
+
+@pytest.mark.parametrize(
+    ("stage", "source"),
+    [
+        (FUNCTION, "Path(__file__).parent / 'gain.txt', Path.cwd() / 'data'"),
+        (FUNCTION, "work = Path(tempfile.mkdtemp())\nos.path.join(work, 'data', name), __file__"),
+        (WRAPPER, "mkdir data/; tool | awk '{print $0}'"),
+        (WRAPPER, 'HERE=$(dirname "$0"); OUTPUT=$PWD/data; tool'),
+    ],
+)
+def test_digest_omits_a_directory_that_is_joined_to_another_root(installation, stage, source):
+    build_file = build_stage_file if stage is FUNCTION else build_wrapper_file
+    installation.write_files(build_file(source) | {"pipeline/data/ledger": "1"})
+    digest = installation.measure_stage(stage).digest
+    installation.write_files({"pipeline/data/ledger": "22"})
+    assert installation.measure_stage(stage).digest == digest != ""

@@ -2,13 +2,20 @@
 
 import ast
 import os
-from collections.abc import Collection, Iterator
+import re
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from functools import partial
 from itertools import groupby
 from pathlib import Path
 
 from skyledger.pipeline.environment.references import References
+from skyledger.pipeline.generated_scripts import SHELL_TOKEN
 
 MAX_JOINED_DIRECTORIES = 3
+_SCRIPT_PATH = r"(?:\$\{?0|BASH_SOURCE)"
+_AWK_PROGRAM = re.compile(r"'[^'{]*\{[^']*'")  # Its `$0` is a line.
+_CONSTANT = re.compile(rb"""^(\w+)(?:: *\w+)? *= *(?:Path\()?["']([\w./+@ -]+)["']""", re.MULTILINE)
+_WORKING_DIRECTORY_CALLS = ("cwd", "getcwd", "gettempdir", "mkdtemp")
 
 
 def find_adjacent_paths(
@@ -52,19 +59,63 @@ def _iterate_named_files(root: Path, words: set[str]) -> Iterator[Path]:
         directories = set(filter(os.path.isdir, paths))
 
 
-def list_joined_paths(nodes: Collection[ast.AST]) -> set[str]:
+def uses_script_path(text: str) -> bool:
+    tokens = (token for token in SHELL_TOKEN.findall(text) if not _AWK_PROGRAM.fullmatch(token))
+    return bool(re.search(_SCRIPT_PATH, " ".join(tokens)))
+
+
+def list_script_paths(text: str) -> set[str]:
+    """Return the paths that follow a shell script's directory, as in `$(dirname "$0")/flats`."""
+    roots = [
+        rf"{_SCRIPT_PATH}(?:%/\*)?[^\n/;]{{0,256}}?[)}}]",
+        *(rf"\$\{{?{name}\}}?" for name in re.findall(rf"\b(\w+)=[^\n;=]{{0,256}}?{_SCRIPT_PATH}", text)),
+    ]
+    return set(re.findall(rf"""(?:{"|".join(roots)})"?/([\w./+@-]+)""", text))
+
+
+def read_constants(paths: Iterable[Path]) -> dict[str, str]:
+    """Return the modules' strings that may be parts of a path, by name. A later module's take precedence."""
+    matches = (match for path in paths for match in _CONSTANT.findall(path.read_bytes()))
+    return {name.decode(): value.decode() for name, value in matches}
+
+
+def list_joined_paths(nodes: Collection[ast.AST], constants: Mapping[str, str]) -> set[str]:
     """Return the literal parts of expressions such as `root / "flats" / band`.
 
     A final asterisk stands for the rest of a formatted name.
     """
     paths: set[str] = set()
     inner_joins = {node.left for node in nodes if isinstance(node, ast.BinOp) and _is_division(node.left)}
-    for node in set(nodes) - inner_joins:
-        for is_literal, texts in groupby(map(_read_component, _list_operands(node)[1:]), key=bool):
-            if is_literal:
-                prefix, asterisk, _ = "/".join(texts).partition("*")
-                paths.add(prefix if prefix.endswith("/") or not prefix else prefix + asterisk)
+    working_names = _find_working_names(nodes)
+    for operands in filter(None, map(_list_operands, set(nodes) - inner_joins)):
+        if _is_working_directory(operands[0], working_names):
+            continue
+        for values in ({}, constants):  # A constant may be assigned again.
+            for is_literal, texts in groupby(map(partial(_read_component, values), operands[1:]), key=bool):
+                if is_literal:
+                    prefix, asterisk, _ = "/".join(texts).partition("*")
+                    paths.add(prefix if prefix.endswith("/") or not prefix else prefix + asterisk)
     return {path for path in paths if path.strip("/") and path.isprintable()}
+
+
+def _find_working_names(nodes: Collection[ast.AST]) -> set[str]:
+    """Return the variables that only ever hold a job's working directory, or a temporary one."""
+    assignments = (node for node in nodes if isinstance(node, ast.Assign))
+    targets = {item for node in assignments if _is_working_directory(node.value) for item in node.targets}
+    names, other_names = set[str](), {node.arg for node in nodes if isinstance(node, ast.arg)}
+    for node in nodes:
+        if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
+            (names if node in targets else other_names).add(node.id)
+    return names - other_names
+
+
+def _is_working_directory(node: ast.expr, working_names: Collection[str] = ()) -> bool:
+    match node:
+        case ast.Call(ast.Attribute(attr="Path") | ast.Name("Path"), [argument]):
+            return _is_working_directory(argument, working_names)
+        case ast.Call(ast.Attribute(attr=name) | ast.Name(name)):
+            return name in _WORKING_DIRECTORY_CALLS
+    return isinstance(node, ast.Name) and node.id in working_names
 
 
 def _is_division(node: ast.AST) -> bool:
@@ -75,15 +126,17 @@ def _list_operands(node: ast.AST) -> list[ast.expr]:
     match node:
         case ast.BinOp(left, ast.Div(), right):
             return [*(_list_operands(left) if _is_division(left) else [left]), right]
-        case ast.Call(ast.Attribute(root, "joinpath"), arguments):
+        case ast.Call(ast.Attribute(root, "joinpath" | "with_name"), arguments):
             return [root, *arguments]
         case ast.Call(ast.Attribute(attr=name) | ast.Name(name), arguments) if name in ("join", "Path"):
             return arguments
     return []
 
 
-def _read_component(node: ast.expr) -> str:
+def _read_component(constants: Mapping[str, str], node: ast.expr) -> str:
     match node:
+        case ast.Name(name) | ast.Attribute(attr=name):
+            return constants.get(name, "")
         case ast.Constant(str(text)):
             return text
         case ast.JoinedStr([ast.Constant(str(text)), *_]):

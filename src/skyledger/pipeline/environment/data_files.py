@@ -16,7 +16,13 @@ from skyledger.config.command import expand_placeholders
 from skyledger.config.credentials import find_named_credential
 from skyledger.pipeline.command_files import list_files
 from skyledger.pipeline.environment import references
-from skyledger.pipeline.environment.adjacent_files import find_adjacent_paths, list_joined_paths
+from skyledger.pipeline.environment.adjacent_files import (
+    find_adjacent_paths,
+    list_joined_paths,
+    list_script_paths,
+    read_constants,
+    uses_script_path,
+)
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
 from skyledger.pipeline.environment.mounts import read_mount
@@ -40,7 +46,6 @@ _PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w.
 # Precedes a path inside a value, as in `@/list`, `-c/file` and `--flats=/a,/b`.
 _PATH_PREFIX = re.compile(r"(?:^-\w|[@=,:]|file://)(?=~?/[^/])")
 _PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
-_SCRIPT_PATH = re.compile(r"\$\{?0|BASH_SOURCE")
 _PARENT_ACCESS = re.compile(r"\.parent\b|\bdirname\b|\.parents\[(\d)")
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
 
@@ -61,7 +66,8 @@ class DataFinder:
         stage_paths = [path for paths in find_stage_files(spec, stage_name, directory) for path in paths]
         modules = [path for path in find_code_files(spec, directory).values() if path.suffix == ".py"]
         self._code_paths = set(map(os.path.realpath, stage_paths + modules))
-        self._sources = [(path.parent, _parse_file(path)) for path in stage_paths]
+        constants = read_constants(sorted(path for path in stage_paths if path.suffix == ".py"))
+        self._sources = [(path.parent, _parse_file(path, constants)) for path in stage_paths]
         values = {f"parameters.{name}": value for name, value in parameters.items()}
 
         def expand_template(template: str) -> str:
@@ -179,14 +185,21 @@ def _find_credential_paths(settings: Mapping[str, object]) -> set[Path]:
     return paths
 
 
-def _parse_file(path: Path) -> References:
+def _parse_file(path: Path, constants: dict[str, str]) -> References:
     if path.suffix != ".py" and path.stat().st_size > MAX_SETTINGS_BYTES:
         return References()
-    text = path.read_text(errors="replace")
-    return References() if "\0" in text else _parse_text(text, path if path.suffix == ".py" else None)
+    if "\0" in (text := path.read_text(errors="replace")):
+        return References()
+    return (
+        _parse_text(text, path, constants | read_constants([path]))
+        if path.suffix == ".py"
+        else _parse_text(text)
+    )
 
 
-def _parse_text(text: str, python_path: Path | None = None) -> References:
+def _parse_text(
+    text: str, python_path: Path | None = None, constants: dict[str, str] | None = None
+) -> References:
     """Only the paths that `text` states in full stay absolute, so that "$ROOT/data" is not /data."""
     found = (
         references.parse_python_file(python_path, "") if python_path else references.parse_shell_text(text)
@@ -196,8 +209,9 @@ def _parse_text(text: str, python_path: Path | None = None) -> References:
     words = found.words | {word[1:] for word in found.words if word.startswith("@/")}
     found.words = {word if word in absolute_paths else word.lstrip("~/") for word in words}
     nodes = parse_nodes(python_path.read_bytes()) if python_path else ()
-    found.joined_paths = list_joined_paths(nodes)
-    found.uses_own_path |= not python_path and bool(_SCRIPT_PATH.search(text))
+    found.joined_paths = list_joined_paths(nodes, constants or {})
+    if not python_path and uses_script_path(text):
+        found.uses_own_path, found.joined_paths = True, list_script_paths(text)
     found.ancestor_count = max(map(_count_ancestors, text.splitlines()), default=0)
     for node in nodes:
         match node:  # A word ends at a character such as "=", but the path in a string constant does not.
