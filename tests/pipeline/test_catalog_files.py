@@ -151,3 +151,21 @@ def test_declared_integer_accepts_zero_decimals(tmp_path):
 def test_declared_integer_refuses_a_fraction_or_rounded_value(tmp_path, text):
     with pytest.raises(ValueError, match="column 'count'"):
         read_integers(tmp_path, [text])
+
+
+@pytest.mark.parametrize(("delimiter", "text"), [("\t", "12,000"), (";", "12,000"), (",", "12.000")])
+def test_table_without_positions_refuses_an_integer_that_may_be_grouped(tmp_path, delimiter, text):
+    (path := tmp_path / "depths").write_text(
+        "catalog_row,count\n0,500\n0,".replace(",", delimiter) + f"{text}\n"
+    )
+    with pytest.raises(ValueError, match="column 'count'"):
+        read_catalog(path, {"count": pa.int64()})
+
+
+@pytest.mark.parametrize(
+    ("delimiter", "types", "expected"),
+    [("\t", {}, "7,10"), (" ", {}, "7,10"), (";", {}, 7.1), ("\t", {"visits": pa.float64()}, 7.1)],
+)
+def test_table_without_positions_keeps_a_comma_list(tmp_path, delimiter, types, expected):
+    (path := tmp_path / "matches").write_text(f"catalog_row{delimiter}visits\n0{delimiter}7,10\n")
+    assert read_catalog(path, types)["visits"].to_pylist() == [expected]

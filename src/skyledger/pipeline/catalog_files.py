@@ -28,6 +28,7 @@ _REQUEST = Request(
 )
 _GROUPED_NUMBER = r"^-?\d{1,3}([,.'\pZ]\d{3})*(\.\d+)?$"
 _DECIMAL_NUMBER = re.compile(r"-?[0-9]+\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?")
+_AMBIGUOUS_INTEGER = r"^\D?[1-9]\d{0,2}[.,]000$"
 _INTEGER_TYPES = (pa.int64(), pa.uint64())
 _OTHER_TYPES = (
     pa.float64(),
@@ -55,6 +56,8 @@ def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None 
             columns[table.names.index(match.name)] = replace(match, name=name, declared_unit=unit)
     check_frame_columns(table, position_names, reads_epoch=False)  # It may number the images.
     if table.delimiter:
+        if not position_names:
+            columns = [_check_marks(column, types.get(column.name), table.delimiter) for column in columns]
         columns = [
             replace(column, data=_parse_texts(column, types.get(column.name), table.delimiter))
             for index, column in enumerate(columns)
@@ -62,6 +65,20 @@ def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None 
             if column.name or (index and any(column.values))
         ]
     return build_arrow_table(columns)
+
+
+def _check_marks(column: Column, declared_type: pa.DataType | None, delimiter: str) -> Column:
+    """In a table without positions, only semicolons as delimiters show that a comma is a decimal mark."""
+    import pyarrow.compute as pc  # Deferred, because most workers never need it.
+
+    if declared_type is not None and pa.types.is_integer(declared_type):
+        texts = pa.array(column.data, pa.string()) if isinstance(column.data, list) else column.data
+        if len(numbers := texts.filter(pc.match_substring_regex(texts, _AMBIGUOUS_INTEGER))):
+            raise ValueError(
+                f"catalog column {column.name!r} has {numbers[0]}, which may have digit grouping; "
+                "write plain integers"
+            )
+    return column if delimiter == ";" else replace(column, allows_decimal_comma=False)
 
 
 def _parse_texts(column: Column, declared_type: pa.DataType | None, delimiter: str) -> pa.ChunkedArray:

@@ -24,7 +24,8 @@ _SEXAGESIMAL = re.compile(
 )
 # As in "RA (d:m:s)", "RA [ddd mm ss.s]" and "ra_dms".
 _DEGREE_FORMAT = re.compile(
-    r"(?:(?<![a-z])|(?<=ra))(?:d+|deg)[: _]?(?:m+|min)(?:[: _]?s+|:sec)?(?![a-z])", re.IGNORECASE
+    r"(?:(?<![a-z])|(?<=ra))(?:d+|deg(?:ree)?s?)[\W_]{0,2}(?:m+s*|(?:arc)?min(?:ute)?s?)(?![a-z])",
+    re.IGNORECASE,
 )
 _INTEGER = re.compile(r"([+-]?\d{1,19})(?:[.,]00?)?")
 _DECIMAL_NUMBER = re.compile(r"[+-]?\d{1,19}([.,]\d{3,}(?:[eE]\+[01]?\d)?)?")
