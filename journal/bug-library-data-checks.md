@@ -21,3 +21,9 @@ An upgrade that removes a data file idles the worker for up to 60 s.
 
 **Open** (`tests/known_bugs/test_software.py`). A new data file that resembles no other is missed, as is an overwrite of data that keeps the size and modification time.
 A temporary hard link to a file of code still discards attempts, since it looks like an upgrade that `cp -p` reverted.
+
+## Two inotify instances for each worker process
+
+The same testers showed that readers of a WAL database in `files` discard every attempt once the user has no inotify instance left, and the software checks had doubled the number in use.
+Both now share the process's one instance, and the message names the limit. The test is `test_database_readers_need_no_further_inotify_instance`.
+A process that gets no instance at all still cannot tell readers from other changes.

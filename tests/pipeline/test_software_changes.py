@@ -10,6 +10,7 @@ import time
 import pytest
 
 from skyledger.pipeline.environment import digests, removals
+from skyledger.pipeline.wal_databases import ReaderMonitor
 from tests.pipeline.test_data_files import block_mount  # noqa: F401
 from tests.pipeline.test_environment import (
     FUNCTION,
@@ -383,3 +384,16 @@ def test_logged_write_to_a_librarys_database_marks_results(installation, is_open
         environment = installation.measure_stage(FUNCTION)
         writer.execute("update gains set gain = 2")
         assert environment.detect_change() and environment.get_recorded_digest() == "changed"
+
+
+def test_database_readers_need_no_further_inotify_instance(installation, monkeypatch):
+    create_wal_database(path := installation.root / "lib/gains.db")
+    installation.write_files(build_stage_file("import gains"))
+    environment = installation.measure_stage(FUNCTION)
+    monkeypatch.setattr("skyledger.system.inotify.Inotify.__init__", lambda _: pytest.fail("a new instance"))
+    readers = ReaderMonitor([path], [path.parent])
+    with open_database(path) as reader:
+        reader.execute("select * from gains").fetchall()
+    assert not environment.detect_change() and readers.is_changed_only_by_readers(path.parent)
+    add_and_remove_files(installation, {"lib/gains.py": ""})
+    assert not readers.is_changed_only_by_readers(path.parent) and environment.detect_change()

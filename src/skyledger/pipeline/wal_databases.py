@@ -2,11 +2,10 @@
 
 import contextlib
 import os
-import threading
 from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
-from skyledger.system.inotify import EntryEvent, Inotify
+from skyledger.system.inotify import OVERFLOW_WATCH, EntryEvent, get_dispatcher
 
 _SQLITE_MAGIC = b"SQLite format 3\0"
 _SQLITE_WAL_VERSIONS = b"\2\2"  # Bytes 18 and 19 of the header.
@@ -57,7 +56,8 @@ def describe_wal_database(files: Iterable[Path], whole_directories: Collection[P
         if path.parent in whole_directories and is_wal_database(path):
             return (
                 f"; {path.name} is a SQLite database in WAL mode, whose readers create files: "
-                "open it with immutable=1, or list it in files instead of its directory"
+                "open it with immutable=1, or list it in files instead of its directory "
+                "(readers are recognized only on this machine, within the sysctl limits of fs.inotify)"
             )
     return ""
 
@@ -72,10 +72,17 @@ class ReaderMonitor:
         self._reader_paths = {Path(f"{path}{suffix}") for path in databases for suffix in ("-wal", "-shm")}
         self._directories: dict[int, set[Path]] = {}  # By watch descriptor, until another entry changes.
         self._read_descriptors: set[int] = set()  # Those with an event of a reader.
-        self._lock, self._inotify = threading.Lock(), Inotify() if databases else None
         for directory in {path.parent for path in databases}:
-            if self._inotify and (watch := self._inotify.add_watch(directory)) is not None:
+            self._watch_directory(directory)
+
+    def _watch_directory(self, directory: Path) -> None:
+        dispatcher = get_dispatcher()
+        if (watch := dispatcher.inotify.add_watch(directory)) is not None:
+            with dispatcher.lock:
+                dispatcher.dispatch_events()  # An earlier subscriber's watch may have queued some.
                 self._directories.setdefault(watch, set()).add(directory)
+                for descriptor in (watch, OVERFLOW_WATCH):
+                    dispatcher.subscribers[descriptor].add(self)
 
     def has_logged_write(self) -> bool:
         """A write changes only the log, until a checkpoint."""
@@ -83,13 +90,14 @@ class ReaderMonitor:
 
     def is_changed_only_by_readers(self, directory: Path) -> bool:
         """Return whether this machine's readers, and nothing else on it, have changed `directory`."""
-        with self._lock:
-            for event in self._inotify.read_events() if self._inotify else ():
-                self._apply_event(event)
+        if not self._directories:
+            return False
+        with (dispatcher := get_dispatcher()).lock:
+            dispatcher.dispatch_events()
             return any(directory in self._directories.get(watch, ()) for watch in self._read_descriptors)
 
-    def _apply_event(self, event: EntryEvent) -> None:
-        if event.watch < 0:
+    def record_event(self, event: EntryEvent) -> None:
+        if event.watch == OVERFLOW_WATCH:
             self._directories.clear()
         elif any(path / event.name in self._reader_paths for path in self._directories.get(event.watch, ())):
             self._read_descriptors.add(event.watch)

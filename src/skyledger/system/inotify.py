@@ -1,22 +1,26 @@
 """Reports the entries that this machine's processes add to directories, or remove from them."""
 
 import ctypes
+import functools
 import io
 import os
 import struct
+import threading
 import weakref
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 _ADDITION_MASK = 0x180  # IN_MOVED_TO and IN_CREATE.
 _REMOVAL_MASK = 0x240  # IN_MOVED_FROM and IN_DELETE.
 _DIRECTORY_MASK = 0x40000000  # IN_ISDIR.
+OVERFLOW_WATCH = -1
 _EVENT_HEADER = struct.Struct("iIII")  # The watch descriptor, mask, cookie and name length.
 
 
 class EntryEvent(NamedTuple):
-    watch: int  # Negative if the queue has overflowed.
+    watch: int  # `OVERFLOW_WATCH` if the queue has overflowed.
     name: str
     is_removal: bool
     is_directory: bool
@@ -46,3 +50,25 @@ class Inotify:
                 watch, mask, _, length = _EVENT_HEADER.unpack(header)
                 name = os.fsdecode(stream.read(length).rstrip(b"\0"))
                 yield EntryEvent(watch, name, bool(mask & _REMOVAL_MASK), bool(mask & _DIRECTORY_MASK))
+
+
+class Subscriber(Protocol):
+    def record_event(self, event: EntryEvent) -> None: ...
+
+
+class Dispatcher:
+    """One serves the process, because a user has only 128 inotify instances on a machine by default."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.inotify = Inotify()
+        self.subscribers: defaultdict[int, weakref.WeakSet[Subscriber]] = defaultdict(weakref.WeakSet)
+
+    def dispatch_events(self) -> None:
+        """The caller holds `lock`."""
+        for event in self.inotify.read_events():
+            for subscriber in list(self.subscribers[event.watch]):
+                subscriber.record_event(event)
+
+
+get_dispatcher = functools.cache(Dispatcher)

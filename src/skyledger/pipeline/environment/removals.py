@@ -1,39 +1,18 @@
 """Detects software that was added to a searched directory, and removed again, between two checks."""
 
 import contextlib
-import functools
 import os
-import threading
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from pathlib import Path
-from weakref import WeakSet
 
 from skyledger.system.file_versions import FileVersion, read_file_version
-from skyledger.system.inotify import EntryEvent, Inotify
+from skyledger.system.inotify import EntryEvent, get_dispatcher
 
 # For each directory and process. Further ones are taken for the temporary files of other machines' jobs,
 # which would otherwise discard every attempt.
 MAX_UNEXPLAINED_CHANGES = 3
-
-
-class _Dispatcher:
-    """One serves the process, because a user has only 128 inotify instances on a machine by default."""
-
-    def __init__(self) -> None:
-        self.lock = threading.Lock()
-        self.inotify = Inotify()
-        self.subscribers: defaultdict[int, WeakSet[RemovalWatch]] = defaultdict(WeakSet)
-        self.unexplained_versions: defaultdict[Path, set[FileVersion]] = defaultdict(set)
-
-    def dispatch_events(self) -> None:
-        """The caller holds `lock`."""
-        for event in self.inotify.read_events():
-            for subscriber in list(self.subscribers[event.watch]):
-                subscriber.record_event(event)
-
-
-_get_dispatcher = functools.cache(_Dispatcher)
+_unexplained_versions: defaultdict[Path, set[FileVersion]] = defaultdict(set)
 
 
 class RemovalWatch:
@@ -46,7 +25,7 @@ class RemovalWatch:
         self._directory = self._watched_directory = directory
         self._may_be_software = may_be_software
         self._is_installation = is_installation
-        self._dispatcher = _get_dispatcher()
+        self._dispatcher = get_dispatcher()
         self._watch: int | None = None
         self._removed_paths: set[Path] = set()
         self._event_count = 0
@@ -82,7 +61,7 @@ class RemovalWatch:
         if self._event_count != event_count or self._version[2] == version[2]:
             return False
         with self._dispatcher.lock:
-            versions = self._dispatcher.unexplained_versions[self._directory]
+            versions = _unexplained_versions[self._directory]
             if len(versions) < MAX_UNEXPLAINED_CHANGES:
                 versions.add(self._version)
             return self._version in versions
