@@ -26,4 +26,4 @@ A temporary hard link to a file of code still discards attempts, since it looks 
 
 The same testers showed that readers of a WAL database in `files` discard every attempt once the user has no inotify instance left, and the software checks had doubled the number in use.
 Both now share the process's one instance, and the message names the limit. The test is `test_database_readers_need_no_further_inotify_instance`.
-A process that gets no instance at all still cannot tell readers from other changes.
+A process that gets no instance at all still cannot tell readers from other changes (`tests/known_bugs/test_software.py`).

@@ -3,8 +3,15 @@
 import os
 
 import pytest
+from skyledger.pipeline.wal_databases import ReaderMonitor
 from tests.pipeline.test_environment import FUNCTION, SHELL, Installation
-from tests.pipeline.test_software_changes import add_and_remove_files, hide_events, install_table
+from tests.pipeline.test_software_changes import (
+    add_and_remove_files,
+    create_wal_database,
+    hide_events,
+    install_table,
+    open_database,
+)
 
 pytestmark = pytest.mark.known_bug
 
@@ -46,3 +53,13 @@ def test_librarys_new_data_file_with_a_new_suffix_is_a_change(tmp_path, monkeypa
     environment = installation.measure_stage(FUNCTION)
     installation.write_files({"lib/gains/data/overrides.json": "2"})
     assert environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="timestamps do not name the changed entry")
+def test_database_readers_are_recognized_without_inotify(tmp_path, monkeypatch):
+    monkeypatch.setattr("skyledger.system.inotify.Inotify.add_watch", lambda *_: None)
+    create_wal_database(path := tmp_path / "gains.db")
+    readers = ReaderMonitor([path], [tmp_path])
+    with open_database(path) as reader:
+        reader.execute("select * from gains").fetchall()
+    assert readers.is_changed_only_by_readers(tmp_path)
