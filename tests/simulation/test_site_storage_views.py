@@ -8,7 +8,7 @@ import pytest
 
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
-from skyledger.net.rpc import RpcError
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.site_storage import CONFIRM_WRITE, FIND_FILES, LOCATE_STORAGE
@@ -268,3 +268,15 @@ async def test_write_is_confirmed_by_stores_that_cached_a_failed_lookup(cluster)
     assert await network.call(STORE, CONFIRM_WRITE, [file], timeout_s=5)
     cluster.filesystems[LYRA].disk.lose_file(file)
     assert not await network.call(STORE, CONFIRM_WRITE, [file], timeout_s=5)
+
+
+@pytest.mark.slow
+@simulate_cluster(storage_sites=(LYRA,))
+async def test_write_of_a_refused_file_is_not_confirmed(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    await asyncio.sleep(5)
+    client = StoreClient(cluster.connect_client(LYRA, Role.WORKER), cluster.config)
+    with pytest.raises(RpcError, match="revoked or no longer needed") as caught:
+        await client.put_files([make_file(9, epoch=cluster.campaign.records[1].epoch - 1)])
+    assert caught.value.code == ErrorCode.REVOKED

@@ -89,14 +89,21 @@ class DirectAccess:
         A retry repeats no write that is running, and an unconfirmed one only after its deadline.
         """
         storage = await self._open_storage()
-        url = storage.address.url
+        url, refusal = storage.address.url, None
         try:
             with report_throttling(url):
                 for batch in split_batches(files, MAX_WRITE_FILES):
-                    await self._put_batch(storage, batch)
+                    try:
+                        await self._put_batch(storage, batch)
+                    except RpcError as error:
+                        if error.code is not ErrorCode.REVOKED:
+                            raise
+                        refusal = error  # The other batches are still stored.
         except OSError as error:  # `TimeoutError` is a subclass, without `strerror`.
             message = f"cannot write to {url}: {error.strerror or 'it hangs'}"
             raise RpcError(ErrorCode.UNAVAILABLE, message) from error
+        if refusal:
+            raise refusal
 
     async def _put_batch(self, storage: SiteStorage, batch: _Files) -> None:
         files = [file for file, _ in batch]

@@ -85,13 +85,16 @@ class WriteCoordinator:
     async def _confirm_write(self, _caller: Identity, files: list[FileRef]) -> bool:
         validate_files(files)
         had_permit = self._end_write(tuple(files))
-        needed_files = [file for file in files if not self._retention.is_refused(file)]
+        refused_files = list(filter(self._retention.is_refused, files))
+        needed_files = [file for file in files if file not in refused_files]
         await self._verifier.check_mount()
         has_files = await self._find_files(needed_files)
         if has_files and had_permit:
             duration_s = TARGET_DELAY_S + sum(file.size for file in files) / MIN_WRITE_BYTES_PER_S
             self._queue.add_permits(1)
             asyncio.get_running_loop().call_later(duration_s, self._queue.add_permits, -1)
+        if has_files and refused_files:  # Nobody has looked for them, so their jobs must not be reported.
+            raise RpcError(ErrorCode.REVOKED, f"{refused_files[0]} is revoked or no longer needed")
         return has_files
 
     async def _find_files(self, files: list[FileRef]) -> bool:
