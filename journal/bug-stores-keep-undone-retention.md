@@ -17,7 +17,9 @@ Loading the table at every failover would send each store every block and repeat
 **A store without a leader.** A tester (a model) of this fix restored the registries on other addresses, and left one store of each site with the old cluster file.
 No reply cleared its table, and it deleted accepted packs from the site's storage. A store now defers deletions after 20 s without a reply (`test_store_defers_deletions_while_no_leader_answers`).
 
-**Not covered.** A restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
+**Open** (`tests/known_bugs/test_restores.py`). Such a store still deletes during those 20 s. Deleting only after a heartbeat that was sent after the listing would close that,
+but one wait for each block would limit sweeps to two blocks a second, and time ran out before a batched design.
+Nor is this detected: a restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
 
 **Tests.** `test_restored_registry_ends_the_facts_of_the_undone_ledger` and `test_ordinary_failover_keeps_the_retention_table`.
 

@@ -1,6 +1,6 @@
 # What the fixes after 8131c54 cost
 
-Each `bug-*.md` has its own fix's cost. Together, on `scenarios/flood.toml` with 32 cores, in two series of three alternating runs that all verified:
+Each `bug-*.md` has its own fix's cost. Together, on `scenarios/flood.toml` with 32 cores, in three series of three alternating runs that all verified:
 
 | Series | Commit | Accepted jobs/s | CPU-seconds |
 | --- | --- | --- | --- |
@@ -8,6 +8,10 @@ Each `bug-*.md` has its own fix's cost. Together, on `scenarios/flood.toml` with
 | 1 | aeec14c | 211,645; 212,584; 266,747 | 1,277; 1,246; 1,217 |
 | 2 | 8131c54 | 232,116; 237,248; 263,086 | 1,196; 1,073; 1,101 |
 | 2 | 0a5fbde | 227,595; 237,509; 211,968 | 1,170; 1,105; 1,117 |
+| 3 | 8131c54 | 241,252; 237,658; 194,799 | 1,275; 1,132; 1,059 |
+| 3 | cf2ef5d | 214,802; 178,485; 174,715 | 1,306; 1,227; 1,201 |
 
 In the second series the median rate is 4% lower, just below the range of 8131c54, and the CPU time 1% higher, within its range.
-The host had other load, which varied from run to run.
+In the third the median rate is 25% lower, below the range of 8131c54, and the CPU time 8% higher, within its range.
+The host had other load, which varied from run to run. In the third series the CPUs waited 96, 22 and 243 s for it during the runs of 8131c54, and 120, 274 and 336 s during those of cf2ef5d.
+The two pairs of runs with similar waits differ by 11% and 8%.
