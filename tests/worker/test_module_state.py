@@ -4,8 +4,10 @@ import importlib
 import os
 import sys
 import textwrap
+import tracemalloc
 
 import numpy as np
+import pyarrow as pa
 import pytest
 import uvloop
 
@@ -90,6 +92,10 @@ def compare_state(tmp_path, monkeypatch):
         ("", "os.environ['GAIN'] = '2'"),
         ("FLATS = collections.OrderedDict(g=1, r=2)", "FLATS.move_to_end('g')"),
         ("FLATS = collections.defaultdict(int, g=1)", "FLATS['r'] = FLATS.pop('g')"),
+        ("import array\nFLAT = array.array('d', [1])", "FLAT[0] = 2"),
+        ("TEXT = 'a' * 200_000", "global TEXT; TEXT = 'b' * 200_000"),
+        ("VALUES = pa.py_buffer(bytes(8))", "global VALUES; VALUES = pa.py_buffer(b'12345678')"),
+        ("rand = ctypes.CDLL(None).rand", "rand()"),
         ("ROW = np.zeros(1, 'f4,f4')[0]", "ROW['f0'] = 2"),
         ("GENERATOR = np.random.default_rng()", "GENERATOR.spawn(1)"),
         ("GENERATOR = np.random.RandomState()", "GENERATOR.normal()"),
@@ -131,6 +137,8 @@ def test_change_is_detected(compare_state, header, statement):
         ("FLATS = collections.OrderedDict(g=collections.defaultdict(list))", "FLATS['g'].get(1)"),
         ("import gzip\nwith gzip.open(DIRECTORY / 'flat.gz', 'wt') as file: pass", "pass"),
         ("from typing import *\nfrom numpy.typing import *\nT = Optional[NDArray[TypeVar('T')]]", "pass"),
+        ("from typing import Literal\nLiteral[itertools.count()]", "Literal[object()]"),
+        ("import msgspec\nBand = typing.Literal['g', 'r']", "msgspec.convert('g', Band)"),
     ],
 )
 @pytest.mark.filterwarnings("ignore::ImportWarning")
@@ -191,6 +199,64 @@ def test_library_object_is_compared(compare_state, header, reading_statement, ch
     assert compare_state(header, reading_statement) == ""
     del sys.modules["stateful"]
     assert compare_state(header, changing_statement).startswith("a job changed")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("header", "statement"),
+    [
+        ("from scipy.fft import fft2", "fft2(np.eye(2))"),
+        ("from scipy.linalg.blas import dgemm", "dgemm(1, np.eye(2), np.eye(2))"),
+        ("from scipy.spatial._distance_pybind import pdist_euclidean", "pdist_euclidean(np.eye(2))"),
+    ],
+)
+def test_compiled_function_of_a_library_is_no_change(compare_state, header, statement):
+    assert compare_state(header, statement) == ""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "pa.table({'flux': np.ones(4_000_000)})",
+        "[column[index:] for column in [pa.array(np.ones(40_000))] for index in range(100)]",
+        "__import__('array').array('d', [1]) * 4_000_000",
+        "collections.defaultdict(int, dict.fromkeys(range(400_000)))",
+        "collections.deque([None] * 4_000_000)",
+        "np.full(4_000_000, None)",
+        "np.ones(400, [('flux', 'f8', 10_000)])",
+        "'\\u00e9' * 16_000_000",
+    ],
+)
+def test_comparison_does_not_copy_a_large_value(compare_state, expression):
+    try:
+        compare_state(f"import tracemalloc\nVALUE = {expression}\ntracemalloc.start()", "pass")
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert 0 < peak_bytes < 8 << 20
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "pa.ipc.open_file(pa.memory_map(str(PATH))).read_all()",
+        "np.frombuffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ), np.uint8)",
+    ],
+)
+def test_size_limit_exempts_a_view_of_a_read_only_mapping(compare_state, monkeypatch, tmp_path, expression):
+    monkeypatch.setattr(module_state, "MAX_STATE_BYTES", 1 << 20)
+    table = pa.table({"flux": np.ones(1 << 18)})
+    with pa.ipc.new_file(tmp_path / "stars.arrow", table.schema) as writer:
+        writer.write_table(table)
+    header = f"import mmap\nwith open(PATH := DIRECTORY / 'stars.arrow') as file: STARS = {expression}"
+    assert compare_state(header, "len(STARS)") == ""
+
+
+@pytest.mark.slow
+def test_comparison_of_a_long_chain_does_not_overflow_the_stack(install_function):
+    header = "import sys\nsys.setrecursionlimit(10**6)\nCHAIN = []\nfor _ in range(200_000): CHAIN = [CHAIN]"
+    assert_jobs_succeed(install_function("assert sys.getrecursionlimit() == 10**6", header=header), 2)
 
 
 @pytest.mark.slow

@@ -32,7 +32,8 @@ from skyledger.worker.processes.object_state import ObjectDescriber, select_stat
 MAX_STATE_BYTES = 256 << 20
 MAX_SMALL_OBJECT_BYTES = 4 << 20  # This also bounds the memory of pickle's memo.
 MAX_FRAME_BYTES = 128 << 10  # Pickle writes small objects in frames below this size.
-ARRAY_CHUNK_ITEMS = 1 << 14
+ARRAY_CHUNK_BYTES = 128 << 10
+MAX_RECURSION_LIMIT = 4000  # Pickle recurses on the C stack, which Python 3.11 guards by this limit alone.
 LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
 
 
@@ -97,12 +98,13 @@ class ModuleState:
         writer, digests = _HashWriter(), []
         describer = ObjectDescriber(self._modules, writer.write_array)
         pickler = _StatePickler(writer, describer)
-        for name, value in self._list_globals():
-            try:
-                pickler.dump(value)
-            except Exception as error:  # Also a `RecursionError`, or a field that a library has renamed.
-                raise _UncomparableError(f"{name} cannot be compared ({error})") from error
-            digests.append((name, writer.hash.digest()))
+        with _limit_recursion():
+            for name, value in self._list_globals():
+                try:
+                    pickler.dump(value)
+                except Exception as error:  # Also a `RecursionError`, or a field that a library has renamed.
+                    raise _UncomparableError(f"{name} cannot be compared ({error})") from error
+                digests.append((name, writer.hash.digest()))
         return digests, describer.constants
 
     def _list_globals(self) -> Iterator[tuple[str, object]]:
@@ -129,6 +131,16 @@ class ModuleState:
         self._module_count = len(modules)
 
 
+@contextlib.contextmanager
+def _limit_recursion() -> Iterator[None]:
+    previous_limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(min(previous_limit, MAX_RECURSION_LIMIT))
+    try:
+        yield
+    finally:
+        sys.setrecursionlimit(previous_limit)
+
+
 class _UncomparableError(Exception):
     pass
 
@@ -150,7 +162,8 @@ class _HashWriter:
         if array.dtype.hasobject:  # Its description contains the items.
             return
         flags: Any = ["external_loop", "buffered", "zerosize_ok"]
-        for chunk in np.nditer(array, flags, buffersize=ARRAY_CHUNK_ITEMS):
+        chunk_item_count = 1 + ARRAY_CHUNK_BYTES // max(array.itemsize, 1)
+        for chunk in np.nditer(array, flags, buffersize=chunk_item_count):
             self.hash.update(np.asarray(chunk).tobytes())
 
     def add_size(self, byte_count: int) -> None:
@@ -165,6 +178,12 @@ class _StatePickler(pickle.Pickler):
     def __init__(self, writer: _HashWriter, describer: ObjectDescriber) -> None:
         super().__init__(writer, pickle.HIGHEST_PROTOCOL)
         self._describer = describer
+
+    def persistent_id(self, value: Any) -> int | None:
+        """Pickle would encode a long string as a whole, and the string would keep that copy."""
+        if type(value) is str and len(value) >= MAX_FRAME_BYTES:
+            return self._describer.get_id(value)
+        return None
 
     def reducer_override(self, value: Any) -> Any:
         """Pickle memoizes an object before its state, so the state may refer to the object."""

@@ -39,11 +39,13 @@ from skyledger.worker.processes.object_layout import (
     is_python_class,
 )
 
+MAX_ITEM_COUNT = 300_000  # Of a container whose description copies its items.
 # The interpreter's own entries in the namespace of a module or a class.
 _IGNORED_NAMES = {
     *("__builtins__", "__cached__", "__doc__", "__file__", "__loader__", "__name__", "__package__"),
     *("__path__", "__spec__", "__annotations__", "__slotnames__", "__warningregistry__", "_abc_impl"),
 }
+_CONTAINER_TYPES = (dict, tuple, list, set, frozenset, collections.deque)
 _BUFFERED_FILE_TYPES = (io.BufferedReader, io.BufferedWriter, io.BufferedRandom)
 _RAW_FILE_NAMES = ("_io.FileIO", "gzip.GzipFile", "bz2.BZ2File", "lzma.LZMAFile")
 
@@ -57,6 +59,7 @@ class ObjectDescriber:
         self._own_modules = own_modules
         self._write_array = write_array
         self.constants: list[object] = []  # The objects whose ids the descriptions contain.
+        self._written_ranges: set[tuple[int, int]] = set()  # The address and size of Arrow buffers.
 
     def describe_object(self, value: Any) -> object:
         """Raise `TypeError` if a part of the state of `value` cannot be read."""
@@ -98,14 +101,29 @@ class ObjectDescriber:
         if _is_read_only_mapping(plain_array):
             return plain_array.__array_interface__
         self._write_array(plain_array)
-        items = plain_array.tolist() if plain_array.dtype.hasobject else None
+        items = None
+        if plain_array.dtype.hasobject:
+            _check_item_count(plain_array.size)
+            items = plain_array.tolist()
         return plain_array.shape, plain_array.dtype, plain_array.flags.writeable, items
+
+    def describe_bytes(self, value: Any) -> None:
+        self._write_array(np.frombuffer(value, np.uint8))
+
+    def describe_arrow_buffer(self, buffer: Any) -> object:
+        """An immutable buffer may map a file, and all slices of an array have the same buffers."""
+        self.constants.append(buffer)  # No other buffer can then get its address.
+        memory_range = buffer.address, buffer.size
+        if buffer.is_mutable and memory_range not in self._written_ranges:
+            self._written_ranges.add(memory_range)
+            self.describe_bytes(buffer)
+        return memory_range
 
     def describe_mapping(self, mapping: mmap.mmap) -> object:
         if mmap.mmap.closed.__get__(mapping):  # type: ignore[attr-defined]
             return None
         if not _is_read_only_mapping(mapping):
-            self._write_array(np.frombuffer(mapping, np.uint8))
+            self.describe_bytes(mapping)
         return mmap.mmap.tell(mapping)
 
     def describe_file(self, file: Any) -> object:
@@ -122,6 +140,22 @@ class ObjectDescriber:
         if "<locals>" in function.__qualname__:  # Its closure is not accessible.
             raise _create_type_error(type(function))
         return self.get_id(function)
+
+    def describe_builtin(self, function: Any) -> object:
+        """The `__self__` of a library's function may be opaque, as with pybind11."""
+        if self._is_library_member(function, function.__module__, function.__name__):
+            return self.get_id(function)
+        return _describe_callable(self, function)
+
+    def describe_opaque_callable(self, value: object) -> object:
+        """Accept a global of a library, such as a function of `scipy.fft` or f2py, which may have no name."""
+        if id(value) not in _library_callables:
+            libraries = _omit_names(sys.modules, self._own_modules).values()
+            members = (member for module in libraries for member in get_namespace(module).copy().values())
+            if not any(member is value for member in members):
+                raise _create_type_error(type(value))
+            _library_callables[id(value)] = value
+        return self.get_id(value)
 
     def describe_generator(self, generator: Any) -> object:
         if generator is random._inst or generator is np.random.mtrand._rand:  # Part of their libraries.
@@ -153,6 +187,8 @@ def _is_read_only_mapping(value: Any) -> bool:
     """Such a file may be far larger than memory, and no job can change it through `value`."""
     while issubclass(type(value), np.ndarray):
         value = vars(np.ndarray)["base"].__get__(value)
+    if type(value) is memoryview:  # The base of `np.frombuffer`.
+        value = value.obj
     if type(value) is not mmap.mmap:
         return False
     with memoryview(value) as view:
@@ -161,6 +197,11 @@ def _is_read_only_mapping(value: Any) -> bool:
 
 def _create_type_error(kind: type) -> TypeError:
     return TypeError(f"the state of a {get_type_name(kind)} is not accessible")
+
+
+def _check_item_count(item_count: int) -> None:
+    if item_count > MAX_ITEM_COUNT:
+        raise ValueError(f"a container has over {MAX_ITEM_COUNT} items")
 
 
 def _list_referents(_describer: ObjectDescriber, value: object) -> object:
@@ -224,12 +265,13 @@ _COMPILED_RULES: dict[str, _Rule] = {
         *("pyarrow.lib.ChunkedArray", "pyarrow.lib.RecordBatch", "pyarrow.lib.Table"),
     ),
     **_assign_rule(_describe_dict, dict, collections.OrderedDict, collections.defaultdict),
-    **_assign_rule(_describe_callable, types.BuiltinFunctionType, types.MethodWrapperType, np.ufunc),
+    **_assign_rule(_describe_callable, types.MethodWrapperType, np.ufunc),
+    **_assign_rule(ObjectDescriber.describe_builtin, types.BuiltinFunctionType),
     **_assign_rule(ObjectDescriber.describe_array, np.ndarray, np.void),
     **_assign_rule(ObjectDescriber.describe_mapping, mmap.mmap),
     **_assign_rule(ObjectDescriber.describe_generator, _random.Random, np.random.RandomState),
-    **_assign_rule(lambda _, value: memoryview(value).tobytes(), "pyarrow.lib.Buffer"),
-    **_assign_rule(lambda _, value: array.array.tobytes(value), array.array),
+    **_assign_rule(ObjectDescriber.describe_arrow_buffer, "pyarrow.lib.Buffer"),
+    **_assign_rule(ObjectDescriber.describe_bytes, array.array),
     **_assign_rule(lambda _, value: weakref.ref.__call__(value), weakref.ref),
     **_assign_rule(
         lambda _, value: get_layout(type(value)).compiled_base.__repr__(value),  # type: ignore[call-arg]
@@ -251,6 +293,7 @@ _INSTANCE_RULES: dict[str, _Rule] = {
         ObjectDescriber.get_id,
         *(pathlib.PurePath, random.SystemRandom, "astropy.units.core.UnitBase"),
         "astropy.units.function.core.FunctionUnitBase",
+        "typing._SpecialForm",  # `Literal` refers to a cache of its uses in all modules.
     ),
     **_assign_rule(ObjectDescriber.describe_file, io.TextIOWrapper, *_BUFFERED_FILE_TYPES, *_RAW_FILE_NAMES),
     **_assign_rule(ObjectDescriber.describe_function, types.FunctionType),
@@ -258,6 +301,7 @@ _INSTANCE_RULES: dict[str, _Rule] = {
     **_assign_rule(lambda _, value: get_namespace(value)["py_func"], "numba.core.dispatcher.Dispatcher"),
 }
 _rules: dict[int, _Rule] = {}  # By the id of the class.
+_library_callables: dict[int, object] = {}  # By id. Searching all modules takes milliseconds.
 
 
 def _get_package(kind: type) -> str:
@@ -289,13 +333,18 @@ def _create_instance_rule(kind: type) -> _Rule:
     base = layout.compiled_base
     describe_base = _find_rule(_COMPILED_RULES, base)
     if describe_base is None and (base.__basicsize__ > object.__basicsize__ or base.__itemsize__):
+        if base is kind and "__call__" in get_type_field(kind, "__dict__"):
+            return ObjectDescriber.describe_opaque_callable
         raise _create_type_error(base)
     if layout.dict_descriptor is None and get_type_field(kind, "__dictoffset__") != base.__dictoffset__:
         raise _create_type_error(kind)  # The class has replaced the descriptor of `__dict__`.
     names = _get_package(kind), *map(get_type_name, get_type_field(kind, "__mro__"))
     select_attributes = next(filter(None, map(_ATTRIBUTE_FILTERS.get, names)), dict.copy)
+    container: Any = next((item for item in _CONTAINER_TYPES if issubclass(base, item)), None)
 
     def describe_instance(describer: ObjectDescriber, value: object) -> object:
+        if container:
+            _check_item_count(container.__len__(value))
         # Reading `__dict__` may create it, which changes the referents, so that comes first.
         attributes = select_attributes(layout.get_namespace(value))
         return kind, attributes, layout.read_slots(value), describe_base and describe_base(describer, value)
@@ -327,4 +376,7 @@ _ATTRIBUTE_FILTERS: dict[str, Callable[[dict[str, Any]], object]] = {
     ),
     "astropy.table.table.Table": _select_table_attributes,
     "pandas": _select_pandas_attributes,
+    "typing": lambda namespace: _omit_names(
+        namespace, ("__msgspec_cache__",)
+    ),  # Modules share equal aliases.
 }
