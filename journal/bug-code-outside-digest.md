@@ -91,3 +91,7 @@ The same tester upgraded a program that only a selected script names, and the mi
 Their programs, modules and variables now count as a library's do (`_add_selectable_scripts`). Following them like the stage's own code would leave the stage without any digest
 if a pilot script in the directory uses `module load`. The cost is that a change to a program of a script that never runs also counts, until `unchecked_inputs` lists that script.
 Also, `unchecked_inputs = ["{pipeline}/PATH"]` was accepted but exempted no data file, because only scripts expanded the placeholder. `build_unchecked_filter` now does so for the environment.
+
+Another independent tester (a model) found that this lost reuse: a pilot script that no job runs sourced a file with `module load`, or named `$WORK`, whose files then counted.
+Shell scripts that run `skyledger node`, `cluster` or `submit` are now left out (`list_selectable_scripts`; `test_environment_omits_what_an_operators_script_names`).
+Ignoring launchers and directories for every reachable script was rejected, since a script that does run would then reuse stale results. Other unused scripts still cost reuse until `unchecked_inputs` lists them.

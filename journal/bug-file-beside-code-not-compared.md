@@ -28,3 +28,9 @@ An independent tester (a model) of that fix found both kinds of error.
   is now skipped, as is an awk program's `$0`. A root of unknown origin, such as an argument, still counts, because missing it would reuse stale results.
 
 The tests are those above, and `test_digest_omits_a_directory_that_is_joined_to_another_root`.
+
+## Third round
+
+Another independent tester (a model) got stale results through a second assignment (`HERE=$(dirname "$SCRIPT")`), `/..`, `f"{ROOT}/flats"`, and a script that data selects.
+Shell variables are now followed with the levels that they ascend, formatted and added strings are joins, and the paths in reachable scripts count.
+The cost is that a change under a path of a script that never runs also reruns the stage. The tests are those above, `test_digest_covers_a_directory_in_a_shell_scripts_parent` and `test_environment_covers_the_data_of_a_selected_script`.

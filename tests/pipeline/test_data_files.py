@@ -233,6 +233,8 @@ def test_digest_covers_a_setting_that_resembles_an_omitted_variable(
         ("Path(__file__).parent.parent / 'data' / 'g.txt'", "data/g.txt"),
         ("FLATS = 'data'\nPath(__file__).parent / FLATS / name", "pipeline/data/g.txt"),
         ("import locations\nlocations.BASE / locations.DATA / name", "pipeline/data/g.txt"),
+        ("TOP = os.path.dirname(__file__)\nFLATS = f'{TOP}/data'", "pipeline/data/g.txt"),
+        ("FLATS = os.path.dirname(__file__) + '/data'", "pipeline/data/g.txt"),
         ("Path(__file__).with_name('data') / name", "pipeline/data/g.txt"),
         ("base = Path.cwd()\nbase = Path(__file__).parent\nbase / 'data' / name", "pipeline/data/g.txt"),
         ("base = Path.cwd()\ndef read(base):\n base / 'data' / name\nread(__file__)", "pipeline/data/g.txt"),
@@ -253,12 +255,28 @@ def test_digest_covers_a_path_relative_to_the_code(installation, source, name):
         'tool "$(dirname "$0")/data/$BAND.txt"',
         'FLATS="$(dirname "$0")/data"; tool "$FLATS/$BAND.txt"',
         'HERE=$(cd "${0%/*}" && pwd)\ntool --flats "${HERE}"/data',
+        'SCRIPT=$(readlink -f "$0")\nHERE=$(dirname "$SCRIPT")\nFLATS="$HERE/data"',
+        'run() { BASE=$HERE; tool "$BASE/data"; }\nHERE=$(dirname "$0"); run',
     ],
 )
 def test_digest_covers_a_directory_beside_a_shell_script(installation, source):
     installation.write_files(build_wrapper_file(source))
     installation.write_files({"pipeline/data/g.txt": "1"})
     installation.check_coverage(WRAPPER, "pipeline/data/g.txt")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        'TOP=$(cd "$(dirname "$0")/.." && pwd)',
+        'HERE=$(dirname "$0")\nTOP="$HERE/.."',
+        'TOP=${0%/*}\nTOP=$(dirname "$TOP")',
+    ],
+)
+def test_digest_covers_a_directory_in_a_shell_scripts_parent(installation, source):
+    installation.write_files(build_wrapper_file(f'{source}\ntool "$TOP/data/$BAND.txt"'))
+    installation.write_files({"data/g.txt": "1"})
+    installation.check_coverage(WRAPPER, "data/g.txt")
 
 
 def test_digest_omits_unnamed_files_beside_the_code(installation):
@@ -275,6 +293,8 @@ def test_digest_omits_unnamed_files_beside_the_code(installation):
     [
         (FUNCTION, "Path(__file__).parent / 'gain.txt', Path.cwd() / 'data'"),
         (FUNCTION, "work = Path(tempfile.mkdtemp())\nos.path.join(work, 'data', name), __file__"),
+        (FUNCTION, "f'{os.getcwd()}/data', os.getcwd() + '/data', __file__"),
+        (WRAPPER, 'HERE=$(dirname "$0"); CACHE="$HERE/cache"; tool "$CACHE/data"'),
         (WRAPPER, "mkdir data/; tool | awk '{print $0}'"),
         (WRAPPER, 'HERE=$(dirname "$0"); OUTPUT=$PWD/data; tool'),
     ],

@@ -217,6 +217,39 @@ def test_environment_covers_the_programs_of_a_selected_script(directory, monkeyp
     assert len(digests - {""}) == 2
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        'cat "$(dirname "$0")/flats/$1.txt"',
+        "cat DIRECTORY/steps/flats/r.txt",
+        'cat "$FLATS/$1.txt" || echo "Run skyledger submit again"  # skyledger node worker sets FLATS',
+    ],
+)
+def test_environment_covers_the_data_of_a_selected_script(directory, monkeypatch, source):
+    (path := directory / "steps/flats/r.txt").parent.mkdir()
+    monkeypatch.setenv("FLATS", str(path.parent))
+    (directory / "steps/flat.sh").write_text(source.replace("DIRECTORY", str(directory)))
+    spec, digests = pin_stage(directory, READER), set()
+    for text in ("1", "22"):
+        path.write_text(text)
+        digests.add(measure_environments(spec, directory)[0].digest)
+    assert len(digests - {""}) == 2
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["exec skyledger node worker", "srun -n1 $VENV/bin/skyledger node worker", "skyledger submit dr1.toml"],
+)
+def test_environment_omits_what_an_operators_script_names(directory, monkeypatch, command):
+    (setup := directory.parent / "setup.sh").write_text("#!/bin/bash\nmodule load python\n")
+    (work_directory := directory.parent / "work").mkdir()
+    monkeypatch.setenv("WORK", str(work_directory))
+    (directory / "pilot.sh").write_text(f'. {setup}\ncd "$WORK"\n{command}\n')
+    digest = measure_environments(spec := pin_stage(directory, READER), directory)[0].digest
+    (work_directory / "slurm-1.out").write_text("started")
+    assert measure_environments(spec, directory)[0].digest == digest != ""
+
+
 def test_environment_covers_the_libraries_of_a_selected_script(directory, monkeypatch):
     (library := directory.parent / "lib/gain_library.py").parent.mkdir()
     monkeypatch.setenv("PYTHONPATH", str(library.parent))

@@ -13,6 +13,10 @@ from skyledger.pipeline.generated_scripts import SHELL_TOKEN
 
 MAX_JOINED_DIRECTORIES = 3
 _SCRIPT_PATH = r"(?:\$\{?0|BASH_SOURCE)"
+_ASSIGNMENT = re.compile(r"\b(\w+)=(?=([^\n;=]{0,512}))")
+# A variable that a name follows, as in `$HERE/flats`, yields a subdirectory.
+_ROOT_VARIABLE = re.compile(r"""\$\{?(\w+)\b(?!\}?"?/(?:\.\./)*[\w$])""")
+_PARENT_STEP = re.compile(r"\bdirname\b|%/\*|/\.\.(?![.\w])")
 _AWK_PROGRAM = re.compile(r"'[^'{]*\{[^']*'")  # Its `$0` is a line.
 _CONSTANT = re.compile(rb"""^(\w+)(?:: *\w+)? *= *(?:Path\()?["']([\w./+@ -]+)["']""", re.MULTILINE)
 _WORKING_DIRECTORY_CALLS = ("cwd", "getcwd", "gettempdir", "mkdtemp")
@@ -68,9 +72,27 @@ def list_script_paths(text: str) -> set[str]:
     """Return the paths that follow a shell script's directory, as in `$(dirname "$0")/flats`."""
     roots = [
         rf"{_SCRIPT_PATH}(?:%/\*)?[^\n/;]{{0,256}}?[)}}]",
-        *(rf"\$\{{?{name}\}}?" for name in re.findall(rf"\b(\w+)=[^\n;=]{{0,256}}?{_SCRIPT_PATH}", text)),
+        *(rf"\$\{{?{name}\}}?" for name in _find_location_variables(text)),
     ]
     return set(re.findall(rf"""(?:{"|".join(roots)})"?/([\w./+@-]+)""", text))
+
+
+def count_script_ancestors(text: str) -> int:
+    """Return how many levels a shell script's variables ascend from its directory."""
+    return max([1, *_find_location_variables(text).values()]) - 1
+
+
+def _find_location_variables(text: str) -> dict[str, int]:
+    """Return the variables that derive from the script's path, each with the levels that it ascends."""
+    levels: dict[str, int] = {}
+    assignments = _ASSIGNMENT.findall(text)
+    for is_repeat in (False, True):  # A function may use a variable that a later line assigns.
+        for name, value in assignments:
+            starts = [levels[item] for item in _ROOT_VARIABLE.findall(value) if item in levels]
+            if (starts or re.search(_SCRIPT_PATH, value)) and not (is_repeat and name in levels):
+                level = max(starts, default=0) + len(_PARENT_STEP.findall(value))
+                levels[name] = max(level, levels.get(name, 0))
+    return levels
 
 
 def read_constants(paths: Iterable[Path]) -> dict[str, str]:
@@ -126,6 +148,10 @@ def _list_operands(node: ast.AST) -> list[ast.expr]:
     match node:
         case ast.BinOp(left, ast.Div(), right):
             return [*(_list_operands(left) if _is_division(left) else [left]), right]
+        case ast.BinOp(root, ast.Add(), ast.Constant(str(text))) if text.startswith("/"):
+            return [root, ast.Constant(text)]
+        case ast.JoinedStr([ast.FormattedValue(root), ast.Constant(str(text))]) if text.startswith("/"):
+            return [root, ast.Constant(text)]
         case ast.Call(ast.Attribute(root, "joinpath" | "with_name"), arguments):
             return [root, *arguments]
         case ast.Call(ast.Attribute(attr=name) | ast.Name(name), arguments) if name in ("join", "Path"):

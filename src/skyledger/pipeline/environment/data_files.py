@@ -17,6 +17,7 @@ from skyledger.config.credentials import find_named_credential
 from skyledger.pipeline.command_files import list_files
 from skyledger.pipeline.environment import references
 from skyledger.pipeline.environment.adjacent_files import (
+    count_script_ancestors,
     find_adjacent_paths,
     list_joined_paths,
     list_script_paths,
@@ -27,6 +28,7 @@ from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
 from skyledger.pipeline.environment.mounts import read_mount
 from skyledger.pipeline.environment.references import References
+from skyledger.pipeline.environment.selectable_scripts import list_selectable_scripts
 from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import describe_site_scripts, find_code_files, find_stage_files
 from skyledger.pipeline.wal_databases import is_reader_file
@@ -68,6 +70,10 @@ class DataFinder:
         self._code_paths = set(map(os.path.realpath, stage_paths + modules))
         constants = read_constants(sorted(path for path in stage_paths if path.suffix == ".py"))
         self._sources = [(path.parent, _parse_file(path, constants)) for path in stage_paths]
+        self._selectable_sources = [
+            (path.parent, _parse_file(path, constants))
+            for path in list_selectable_scripts(self._stage, directory)
+        ]
         values = {f"parameters.{name}": value for name, value in parameters.items()}
 
         def expand_template(template: str) -> str:
@@ -99,8 +105,10 @@ class DataFinder:
         ]
         settings += [path for setting in settings for path in _iterate_embedded_paths(setting)]
         names = {path: str(path) for path in _resolve_paths([*settings, *self._setting_references.words])}
-        names |= self._find_literal_paths()
+        names |= self._find_literal_paths(self._sources)
         required_paths = set(names)
+        if self._selectable_sources:  # Their paths are not required, since the stage may run none of them.
+            names = self._find_literal_paths(self._sources + self._selectable_sources) | names
         names |= {path: str(path) for items in values.values() for path in _resolve_paths(items)}
         descriptions = {str(self._directory): self._script_lines} if self._script_lines else {}
         for root, name in names.items():
@@ -130,15 +138,15 @@ class DataFinder:
             )
         return []
 
-    def _find_literal_paths(self) -> dict[Path, str]:
-        """Return the paths in the stage's files, each with a name that is independent of their location."""
+    def _find_literal_paths(self, sources: list[tuple[Path, References]]) -> dict[Path, str]:
+        """Return the paths in `sources`, each with a name that is independent of their location."""
         names, directory = {}, self._directory
-        for _, found in self._sources:
+        for _, found in sources:
             for path in _resolve_paths(found.words):
                 # A parent of the pipeline's directory has campaign files, and often the cluster's data.
                 if not (directory and directory.is_relative_to(path)):
                     names[path] = str(path)
-        find_paths = partial(find_adjacent_paths, self._sources, self._setting_references.words, directory)
+        find_paths = partial(find_adjacent_paths, sources, self._setting_references.words, directory)
         return names | read_mount("a path beside the stage's code", find_paths)
 
     def _is_undeclared_input(self, path: Path, root: Path) -> bool:
@@ -210,9 +218,10 @@ def _parse_text(
     found.words = {word if word in absolute_paths else word.lstrip("~/") for word in words}
     nodes = parse_nodes(python_path.read_bytes()) if python_path else ()
     found.joined_paths = list_joined_paths(nodes, constants or {})
+    found.ancestor_count = max(map(_count_ancestors, text.splitlines()), default=0)
     if not python_path and uses_script_path(text):
         found.uses_own_path, found.joined_paths = True, list_script_paths(text)
-    found.ancestor_count = max(map(_count_ancestors, text.splitlines()), default=0)
+        found.ancestor_count = max(found.ancestor_count, count_script_ancestors(text))
     for node in nodes:
         match node:  # A word ends at a character such as "=", but the path in a string constant does not.
             case ast.Constant(str(value)) if value.startswith(("/", "~/")) and value.isprintable():

@@ -26,6 +26,7 @@ from skyledger.pipeline.environment.mounts import check_mounts, read_mount
 from skyledger.pipeline.environment.programs import ProgramIndex, is_code_file, is_data_file
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.searches import Lookups
+from skyledger.pipeline.environment.selectable_scripts import list_selectable_scripts
 from skyledger.pipeline.environment.variables import find_variable_names, omit_login_names
 from skyledger.pipeline.imports import find_module_file, is_python_script
 from skyledger.pipeline.scripts import is_pipeline_script
@@ -77,11 +78,9 @@ class SoftwareFinder:
         # The fingerprint covers these, and `reuse_versions` may waive them.
         self._stage_paths, declared_paths = find_stage_files(spec, stage_name, directory)
         self._code_paths = set(map(os.path.realpath, [*self._stage_paths, *declared_paths]))
-        reachable_paths = [directory / name for name in self._stage.reachable_scripts] if directory else []
         self._selectable_scripts = [
-            path
-            for path in (*declared_paths, *reachable_paths)
-            if directory and is_pipeline_script(path, directory)
+            *(path for path in declared_paths if directory and is_pipeline_script(path, directory)),
+            *list_selectable_scripts(self._stage, directory),
         ]
         # The other stage's module must not enter the digest through a word such as `patch`.
         self._ignored_names = _DEVELOPMENT_TOOLS | {

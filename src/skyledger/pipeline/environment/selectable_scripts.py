@@ -1,0 +1,31 @@
+"""Lists the reachable scripts whose software and data count in a stage's environment."""
+
+import re
+from pathlib import Path
+
+from skyledger.pipeline.generated_scripts import is_shell_script, remove_comments
+from skyledger.pipeline.scripts import is_pipeline_script
+from skyledger.specs.pipeline import StageSpec
+
+# A script that starts nodes or campaigns is an operator's, such as a pilot. No job runs it.
+_OPERATOR_COMMAND = re.compile(
+    r"""(?:^|[;&|(])[^\S\n]*(?:(?:exec|nohup|srun|python[\d.]*\s+-m)\s+(?:-\S+\s+)*)*"""
+    r"""(?:[^\s;&|(]*/)?skyledger"?\s+(?:node|cluster|submit)\b""",
+    re.MULTILINE,
+)
+
+
+def list_selectable_scripts(stage: StageSpec, directory: Path | None) -> list[Path]:
+    if directory is None:
+        return []
+    return [
+        path
+        for path in map(directory.joinpath, stage.reachable_scripts)
+        if is_pipeline_script(path, directory) and not _is_operator_script(path)
+    ]
+
+
+def _is_operator_script(path: Path) -> bool:
+    """A Python file's docstring may show such a command."""
+    text = path.read_text(errors="replace")
+    return is_shell_script(path, text) and bool(_OPERATOR_COMMAND.search(remove_comments(text)))
