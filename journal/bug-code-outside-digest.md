@@ -95,3 +95,7 @@ Also, `unchecked_inputs = ["{pipeline}/PATH"]` was accepted but exempted no data
 Another independent tester (a model) found that this lost reuse: a pilot script that no job runs sourced a file with `module load`, or named `$WORK`, whose files then counted.
 Shell scripts that run `skyledger node`, `cluster` or `submit` are now left out (`list_selectable_scripts`; `test_environment_omits_what_an_operators_script_names`).
 Ignoring launchers and directories for every reachable script was rejected, since a script that does run would then reuse stale results. Other unused scripts still cost reuse until `unchecked_inputs` lists them.
+
+That tester also reused stale results when a selected script extended `PATH`, sourced a file without a `#!` line, or had the name of the library that it runs. All three are followed now
+(`test_environment_covers_indirect_software_of_a_selected_script`). And `cp "$flat" .` made the command `.` a name from data, which stopped sites that have their own executable script;
+a target of dots and slashes is now skipped, and more flags of Python and bash are known to take no value (`test_shell_script_reaches_the_scripts_of_the_language_that_it_selects`).

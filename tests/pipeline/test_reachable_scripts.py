@@ -87,6 +87,10 @@ def list_differences(spec, earlier):
         ('python3 -W ignore /opt/fit.py "$(cat x)"; cat y | python3 -m fit $(cat x)', set()),
         ('python3 -u "$TOOL" $(cat x); "$SOURCE_EXTRACTOR" $(cat x); python3 --version', set()),
         ('cp "$(cat x)" raw.fits; python3 /opt/fit.py raw.fits; awk -f /opt/a.awk $(cat x)', set()),
+        ('flat=$(cat list); cp "$flat" .; . "$(dirname "$0")/common.sh"', set()),
+        ('cat a | python3 -Bc "x"; cat a | python3 -mjson.tool', set()),
+        ("bash -l /opt/bin/tool $(cat g); python3 -s /opt/bin/tool $(cat g)", set()),
+        ('python3 -sE -Wignore "$(cat x)"; bash -l "$(cat x)"', SHELL | PYTHON),
         ('. "$SITE_SETUP"; "$SWARP" $(cat list) -c "$(dirname "$0")/swarp.conf"', set()),
         ('eval "$(conda shell.bash hook)"; exec python "$@"', set()),
         ('case $1 in /*|*/*) :;; "$(cat x)") :;; esac; find . -type f | xargs', set()),
@@ -214,6 +218,29 @@ def test_environment_covers_the_programs_of_a_selected_script(directory, monkeyp
     program.write_text("#!/bin/sh\necho 22")
     assert environment.detect_change()
     digests = {environment.software_digest, measure_environments(spec, directory)[0].software_digest}
+    assert len(digests - {""}) == 2
+
+
+@pytest.mark.parametrize(
+    ("source", "name"),
+    [
+        ("export PATH=SITE/tools/bin:$PATH; measure-gain", "tools/bin/measure-gain"),
+        (". SITE/functions; run_tool", "bin/measure-gain"),
+        (f"{sys.executable} -m flat", "lib/flat.py"),
+        (f"PYTHONPATH=SITE/tools {sys.executable} -m gain_library", "tools/gain_library.py"),
+    ],
+)
+def test_environment_covers_indirect_software_of_a_selected_script(directory, monkeypatch, source, name):
+    (path := (site := directory.parent / "site") / name).parent.mkdir(parents=True)
+    path.touch(0o755)
+    monkeypatch.setenv("PATH", str(site / "bin"), prepend=os.pathsep)
+    monkeypatch.setenv("PYTHONPATH", str(site / "lib"))
+    (site / "functions").write_text(f". {site}/functions\nrun_tool() {{ measure-gain; }}\n")
+    (directory / "steps/flat.sh").write_text(source.replace("SITE", str(site)))
+    spec, digests = pin_stage(directory, READER), set()
+    for text in ("GAIN=1", "GAIN=22"):
+        path.write_text(text)
+        digests.add(measure_environments(spec, directory)[0].software_digest)
     assert len(digests - {""}) == 2
 
 

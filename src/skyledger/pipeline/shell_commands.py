@@ -42,7 +42,9 @@ _WRAPPERS = re.compile(
     r"|stdbuf|taskset|time|timeout|uv|xargs|parallel"
 )
 _OPTION = re.compile(r"-.*|[\d.]+[smhd]?|\w+=.*", re.DOTALL)
-_OPTION_WITH_VALUE = re.compile(r"(?!-[euxvBm]+$)[-+]-?\w[\w-]*")  # Any but the commonest flags.
+_OPTION_WITH_VALUE = re.compile(r"(?!-[eluxvBm]+$)[-+]-?\w[\w-]*")  # Any but the commonest flags.
+_PYTHON_FLAGS = re.compile("-[bBdEIOPqsSuv]+")
+_PYTHON_PROGRAM_OPTION = re.compile(r"-[bBdEIOPqsSuv]*(?:c|m[\w.]+)")
 _SCRIPT_NAME = re.compile(r".*\.(?:py|[a-z]*sh|pl|R|jl)")
 
 
@@ -104,7 +106,9 @@ class _Analysis:
                 self._values[name].add("$@")
             case ["source" | ".", path, *_]:
                 self._sourced_words.add(path)
-            case ["cp" | "ln" | "mv" | "install", *_, source, target]:
+            case ["cp" | "ln" | "mv" | "install", *_, source, target] if target.strip(
+                "./"
+            ):  # `.` is also a command.
                 self._copied_words[target.removeprefix("./")].add(source)
         for index, word in enumerate(words):
             if os.path.basename(word) in self._own_names or words[: index + 1] == ["set", "--"]:
@@ -134,7 +138,11 @@ class _Analysis:
     def _analyse_interpreter(self, language: str, name: str, words: list[str], depth: int) -> Iterator[str]:
         if language == "awk":
             words = [word for option, word in pairwise(words) if option in ("-f", "--file")]
+        elif language == "python":
+            words = [word for word in words if not _PYTHON_FLAGS.fullmatch(word)]
         for index, word in enumerate(words):
+            if language == "python" and _PYTHON_PROGRAM_OPTION.fullmatch(word):
+                return
             if language != "shell" and word in ("|", "-") and words[-1] == "|":
                 yield language  # The program is its standard input.
             if word == "|" or re.fullmatch("-[a-z]*[ce]" if language != "shell" else "-[a-z]*c", word):

@@ -94,6 +94,7 @@ class SoftwareFinder:
         self._index = index
         self._interpreters: dict[str, Interpreter] = {}
         self._sources: list[tuple[Path | None, References]] = []  # Each has the directory of its file.
+        self._optional_sources: list[tuple[Path | None, References]] = []  # The stage may run none of these.
         self._modules: set[str] = set()
         self._optional_modules: set[str] = set()  # A distribution or a computed name may import these.
         self._search_directories: set[Path] = set()  # For modules and programs, besides the default paths.
@@ -173,16 +174,22 @@ class SoftwareFinder:
 
     def _add_selectable_scripts(self) -> None:
         """Data may select these. Like a library's, their names are optional, since the stage may run none."""
-        own_names = {part for path in self._selectable_scripts for part in (path.stem, path.parent.name)}
-        for path in self._selectable_scripts:
+        paths = list(self._selectable_scripts)
+        own_names = {part for path in paths if path.suffix == ".py" for part in (path.stem, path.parent.name)}
+        while paths:
+            if not self._mark_visited("selectable script", path := paths.pop()):
+                continue
             if is_python_script(path):
                 found = self._index.parse_python_file(path, "")
             else:
                 found = references.parse_shell_text(path.read_text(errors="replace"))
+            paths += filter(_is_readable_script, self._list_paths(found.sourced_words, None))
+            self._add_search_directories(None, found)
             modules = (name for name in found.modules if name.partition(".")[0] not in own_names)
             self._add_optional_modules(modules)
             self.variable_names |= omit_login_names(found.variable_names)
             if found.executes_files:
+                self._optional_sources.append((None, found))
                 self._library_words |= found.words
                 for program in self._find_programs(found.words, None):
                     if _PYTHON_PROGRAM.fullmatch(program.name):
@@ -193,6 +200,9 @@ class SoftwareFinder:
         self.variable_names |= found.variable_names
         self._sources.append((directory, found))
         self._modules |= found.modules
+        self._add_search_directories(directory, found)
+
+    def _add_search_directories(self, directory: Path | None, found: References) -> None:
         if found.changes_search_path:
             paths = filter(os.path.isdir, self._list_paths(found.words | self._parameter_words, directory))
             # Under the root directory, a name such as `data` would be taken for a namespace package.
@@ -224,7 +234,7 @@ class SoftwareFinder:
                     paths.append(item / word)
             for path in paths:
                 self._add_program(path)
-        for path in self._find_joined_paths():
+        for path in self._find_joined_paths(self._sources):
             if _PYTHON_PROGRAM.fullmatch(path.name) and str(path) not in self._interpreters:
                 raise OpaqueEnvironmentError(f"the stage may run {path}, but does not name it")
             self._add_program(path)
@@ -234,15 +244,13 @@ class SoftwareFinder:
         self.lookups.program_paths.update(paths := self._list_paths(words, directory))
         return [*filter(is_code_file, paths), *self._programs.find_files(words)]
 
-    def _find_joined_paths(self) -> list[Path]:
+    def _find_joined_paths(self, sources: list[tuple[Path | None, References]]) -> list[Path]:
         """Return the programs whose directory is one word, and whose name is another."""
-        names = {os.path.basename(word) for _, found in self._sources for word in found.words}
-        roots = {
-            path for directory, found in self._sources for path in self._list_paths(found.words, directory)
-        }
+        names = {os.path.basename(word) for _, found in sources for word in found.words}
+        roots = {path for directory, found in sources for path in self._list_paths(found.words, directory)}
         self.lookups.joined_names |= names
         self.lookups.joined_roots |= self._search_directories | {
-            path for _, found in self._sources for path in _expand_words(found.words, None)
+            path for _, found in sources for path in _expand_words(found.words, None)
         }
         self.lookups.joined_roots.update(filter(os.path.isdir, roots - self.lookups.joined_roots))
         return read_mount(  # A client may have cached a directory's attributes, but not its entries.
@@ -254,7 +262,8 @@ class SoftwareFinder:
         """Cover what a library may run, by its own or the stage's name, and what those scripts name."""
         words = self._library_words.union(*(found.words for _, found in self._sources))
         words -= _DEVELOPMENT_TOOLS | _IGNORED_MODULES
-        for path in self._find_programs(words, None) + self._find_joined_paths():
+        joined_paths = self._find_joined_paths(self._sources + self._optional_sources)
+        for path in self._find_programs(words, None) + joined_paths:
             if _PYTHON_PROGRAM.fullmatch(path.name) or not self._mark_visited("library program", path):
                 continue
             start = self._add_program_file(path)
@@ -417,6 +426,11 @@ def _expand_words(words: Iterable[str], directory: Path | None) -> list[Path]:
         if directory:
             paths.append(directory / word.lstrip("/"))
     return [path for path in paths if not str(path).startswith(("/dev/", "/proc/", "/sys/"))]
+
+
+def _is_readable_script(path: Path) -> bool:
+    """The words after `source` include its arguments, which may be large data files."""
+    return os.path.isfile(path) and os.access(path, os.R_OK) and path.stat().st_size <= MAX_SCRIPT_BYTES
 
 
 def _is_used_source(file: SoftwareFile) -> bool:
