@@ -34,3 +34,6 @@ The tests are those above, and `test_digest_omits_a_directory_that_is_joined_to_
 Another independent tester (a model) got stale results through a second assignment (`HERE=$(dirname "$SCRIPT")`), `/..`, `f"{ROOT}/flats"`, and a script that data selects.
 Shell variables are now followed with the levels that they ascend, formatted and added strings are joins, and the paths in reachable scripts count.
 The cost is that a change under a path of a script that never runs also reruns the stage. The tests are those above, `test_digest_covers_a_directory_in_a_shell_scripts_parent` and `test_environment_covers_the_data_of_a_selected_script`.
+
+That tester also lost reuse to the cluster's `data/` through `with TemporaryDirectory()` and the `$0` of a usage message; both are skipped now (`test_digest_omits_a_directory_that_is_joined_to_another_root`).
+Skipping any directory that holds a node's data was rejected, since `data/` may hold flats too.

@@ -256,6 +256,8 @@ def test_digest_covers_a_path_relative_to_the_code(installation, source, name):
         'FLATS="$(dirname "$0")/data"; tool "$FLATS/$BAND.txt"',
         'HERE=$(cd "${0%/*}" && pwd)\ntool --flats "${HERE}"/data',
         'SCRIPT=$(readlink -f "$0")\nHERE=$(dirname "$SCRIPT")\nFLATS="$HERE/data"',
+        'echo "usage: $0" && HERE=$(echo "$0" | sed s,.wrapper.sh,,); tool "$HERE/data/$BAND.txt"',
+        'echo "$(dirname "$0")/data/$BAND.txt" > list; tool list',
         'run() { BASE=$HERE; tool "$BASE/data"; }\nHERE=$(dirname "$0"); run',
     ],
 )
@@ -295,6 +297,8 @@ def test_digest_omits_unnamed_files_beside_the_code(installation):
         (FUNCTION, "work = Path(tempfile.mkdtemp())\nos.path.join(work, 'data', name), __file__"),
         (FUNCTION, "f'{os.getcwd()}/data', os.getcwd() + '/data', __file__"),
         (WRAPPER, 'HERE=$(dirname "$0"); CACHE="$HERE/cache"; tool "$CACHE/data"'),
+        (FUNCTION, "with tempfile.TemporaryDirectory() as work:\n Path(work) / 'data', __file__"),
+        (WRAPPER, '[ $# = 1 ] || echo "usage: $(basename "$0") BAND" >&2\nmkdir -p data/; tool'),
         (WRAPPER, "mkdir data/; tool | awk '{print $0}'"),
         (WRAPPER, 'HERE=$(dirname "$0"); OUTPUT=$PWD/data; tool'),
     ],

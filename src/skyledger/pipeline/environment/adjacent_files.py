@@ -19,7 +19,13 @@ _ROOT_VARIABLE = re.compile(r"""\$\{?(\w+)\b(?!\}?"?/(?:\.\./)*[\w$])""")
 _PARENT_STEP = re.compile(r"\bdirname\b|%/\*|/\.\.(?![.\w])")
 _AWK_PROGRAM = re.compile(r"'[^'{]*\{[^']*'")  # Its `$0` is a line.
 _CONSTANT = re.compile(rb"""^(\w+)(?:: *\w+)? *= *(?:Path\()?["']([\w./+@ -]+)["']""", re.MULTILINE)
-_WORKING_DIRECTORY_CALLS = ("cwd", "getcwd", "gettempdir", "mkdtemp")
+_WORKING_DIRECTORY_CALLS = ("cwd", "getcwd", "gettempdir", "mkdtemp", "TemporaryDirectory")
+# Its `$0` only names the script. A message that is captured, piped or resolved may yield a directory.
+_MESSAGE = re.compile(
+    r"(?:\b[Uu]sage:|(?<![(`])(?<![(`] )\b(?:echo|printf) )"
+    r"(?:(?!dirname|readlink|realpath|%/|&&)[^\n;|]){0,512}(?=$|;|&&|\|\|)",
+    re.MULTILINE,
+)
 
 
 def find_adjacent_paths(
@@ -64,6 +70,7 @@ def _iterate_named_files(root: Path, words: set[str]) -> Iterator[Path]:
 
 
 def uses_script_path(text: str) -> bool:
+    text = _MESSAGE.sub(lambda message: re.sub(_SCRIPT_PATH, "", message[0]), text)
     tokens = (token for token in SHELL_TOKEN.findall(text) if not _AWK_PROGRAM.fullmatch(token))
     return bool(re.search(_SCRIPT_PATH, " ".join(tokens)))
 
@@ -124,6 +131,10 @@ def _find_working_names(nodes: Collection[ast.AST]) -> set[str]:
     """Return the variables that only ever hold a job's working directory, or a temporary one."""
     assignments = (node for node in nodes if isinstance(node, ast.Assign))
     targets = {item for node in assignments if _is_working_directory(node.value) for item in node.targets}
+    contexts = (node for node in nodes if isinstance(node, ast.withitem))
+    targets.update(
+        filter(None, (item.optional_vars for item in contexts if _is_working_directory(item.context_expr)))
+    )
     names, other_names = set[str](), {node.arg for node in nodes if isinstance(node, ast.arg)}
     for node in nodes:
         if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
