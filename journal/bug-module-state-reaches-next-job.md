@@ -30,6 +30,19 @@ Now an instance is read through the interpreter's descriptors (`__dict__`, slots
 Reading `__dict__` also sees harmless memos, so those of paths, units, constants, tables, pandas, `enum.Flag`, `singledispatch` and `numba.njit` are omitted. The tester found two of these too.
 The time for each job is about the same. Pickling in a fork would have prevented the first bug only.
 
+**Regressions of the comparison.** An independent tester (a model) of the comparison found the first four, and a test run the last.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Jobs beside a mapped Arrow table exceeded `memory_gb` | Buffers, containers and long strings were copied before their size was checked | Buffers are hashed in chunks, lengths are checked first, and immutable buffers and long strings are described by address |
+| Signal 11 with linked objects and a raised recursion limit | Pickle recurses on the C stack | The limit is at most 4,000 during a comparison |
+| `from scipy.fft import fft2` gave each job a new child | Its compiled class had no rule | A compiled callable that is a library's global is described by id |
+| 50,000 NumPy scalars cost 0.5 to 0.7 s for each job | Only bytes were limited | Instances are limited in proportion to the import's duration. Timing the comparison would depend on the garbage collector |
+| `test_reading_is_no_change` depended on the order of tests | `typing.Literal` refers to a cache of all its uses, to which msgspec adds compiled objects | `typing`'s special forms are described by id, and msgspec's memo is omitted |
+
+Looking for long strings makes a comparison 30 to 60% slower (202 µs instead of 153 µs with 30 globals).
+A module above the instance limit pays for a new child and a partial comparison: 0.24 s for each job on a loaded machine, where a new child alone took 0.16 s. It also repeats the imports in its function's body.
+
 **Rejected.**
 
 - A new child for every job: 40 empty jobs took 8.0 s instead of 3.2 s, and 83 s instead of 6.4 s with a lazy import of `astropy.wcs`.

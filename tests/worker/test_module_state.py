@@ -5,6 +5,7 @@ import os
 import sys
 import textwrap
 import tracemalloc
+import types
 
 import numpy as np
 import pyarrow as pa
@@ -251,6 +252,18 @@ def test_size_limit_exempts_a_view_of_a_read_only_mapping(compare_state, monkeyp
         writer.write_table(table)
     header = f"import mmap\nwith open(PATH := DIRECTORY / 'stars.arrow') as file: STARS = {expression}"
     assert compare_state(header, "len(STARS)") == ""
+
+
+@pytest.mark.parametrize(
+    ("import_duration_s", "expected_cause"),
+    [(0, "stateful.GAINS cannot be compared (the modules hold too many instances)"), (1, "")],
+)
+def test_instance_limit_grows_with_the_import_duration(
+    compare_state, monkeypatch, import_duration_s, expected_cause
+):
+    clock = types.SimpleNamespace(monotonic=iter([0, import_duration_s]).__next__)
+    monkeypatch.setattr(module_state, "time", clock)
+    assert compare_state("GAINS = list(np.arange(20_000))", "pass") == expected_cause
 
 
 @pytest.mark.slow

@@ -15,6 +15,7 @@ import re
 import sys
 import sysconfig
 import threading
+import time
 import traceback
 import types
 from collections.abc import Iterator
@@ -31,6 +32,9 @@ from skyledger.worker.processes.object_state import ObjectDescriber, select_stat
 # Comparing more would take longer than starting another process.
 MAX_STATE_BYTES = 256 << 20
 MAX_SMALL_OBJECT_BYTES = 4 << 20  # This also bounds the memory of pickle's memo.
+# Describing an instance takes about 5 µs. These allow half the time of a process's start and import.
+BASE_INSTANCE_LIMIT = 10_000
+INSTANCE_LIMIT_PER_IMPORT_S = 100_000
 MAX_FRAME_BYTES = 128 << 10  # Pickle writes small objects in frames below this size.
 ARRAY_CHUNK_BYTES = 128 << 10
 MAX_RECURSION_LIMIT = 4000  # Pickle recurses on the C stack, which Python 3.11 guards by this limit alone.
@@ -62,9 +66,13 @@ class ModuleState:
         self._modules: dict[str, Any] = {}
         self._baseline: list[tuple[str, bytes]] = []
         self._constants: list[object] = []  # Referenced, so that no other object can get one of their ids.
+        self._import_started_at = time.monotonic()
+        self._instance_limit = BASE_INSTANCE_LIMIT
 
     def record_baseline(self) -> str:
         """Return the reason why the state cannot be compared, or ""."""
+        import_duration_s = time.monotonic() - self._import_started_at
+        self._instance_limit += int(import_duration_s * INSTANCE_LIMIT_PER_IMPORT_S)
         try:
             self._baseline, self._constants = self._compute_digests()
         except _UncomparableError as error:
@@ -97,7 +105,7 @@ class ModuleState:
         self._add_new_modules()
         writer, digests = _HashWriter(), []
         describer = ObjectDescriber(self._modules, writer.write_array)
-        pickler = _StatePickler(writer, describer)
+        pickler = _StatePickler(writer, describer, self._instance_limit)
         with _limit_recursion():
             for name, value in self._list_globals():
                 try:
@@ -175,9 +183,10 @@ class _HashWriter:
 class _StatePickler(pickle.Pickler):
     """Pickle itself handles only the exact builtin scalars and containers, which runs no other code."""
 
-    def __init__(self, writer: _HashWriter, describer: ObjectDescriber) -> None:
+    def __init__(self, writer: _HashWriter, describer: ObjectDescriber, instance_limit: int) -> None:
         super().__init__(writer, pickle.HIGHEST_PROTOCOL)
         self._describer = describer
+        self._remaining_instance_count = instance_limit
 
     def persistent_id(self, value: Any) -> int | None:
         """Pickle would encode a long string as a whole, and the string would keep that copy."""
@@ -187,4 +196,7 @@ class _StatePickler(pickle.Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         """Pickle memoizes an object before its state, so the state may refer to the object."""
+        self._remaining_instance_count -= 1
+        if self._remaining_instance_count < 0:
+            raise ValueError("the modules hold too many instances")
         return NotImplemented if value is int else (int, (), self._describer.describe_object(value))
