@@ -1,6 +1,7 @@
 """A worker notices each change to the software that a stage uses or searches for, and no other (R19)."""
 
 import contextlib
+import ctypes
 import os
 import shutil
 import sqlite3
@@ -11,6 +12,7 @@ import pytest
 
 from skyledger.pipeline.environment import digests, removals
 from skyledger.pipeline.wal_databases import ReaderMonitor
+from skyledger.system.inotify import Inotify
 from tests.pipeline.test_data_files import block_mount  # noqa: F401
 from tests.pipeline.test_environment import (
     FUNCTION,
@@ -397,3 +399,16 @@ def test_database_readers_need_no_further_inotify_instance(installation, monkeyp
     assert not environment.detect_change() and readers.is_changed_only_by_readers(path.parent)
     add_and_remove_files(installation, {"lib/gains.py": ""})
     assert not readers.is_changed_only_by_readers(path.parent) and environment.detect_change()
+
+
+def test_inotify_instance_is_requested_again_after_a_failure(tmp_path, monkeypatch):
+    libc = ctypes.CDLL(None)
+    monkeypatch.setattr(ctypes, "CDLL", lambda _: libc)
+    with monkeypatch.context() as shortage:
+        shortage.setattr(libc, "inotify_init1", lambda _: -1)
+        inotify = Inotify()
+        assert inotify.add_watch(tmp_path) is None
+    watch = inotify.add_watch(tmp_path)
+    (tmp_path / "gains.db-wal").touch()
+    assert inotify.add_watch(tmp_path) == watch
+    assert [(event.watch, event.name) for event in inotify.read_events()] == [(watch, "gains.db-wal")]

@@ -27,16 +27,22 @@ class EntryEvent(NamedTuple):
 
 
 class Inotify:
-    """If the user's limit of instances is exhausted, no directory can be watched."""
+    """While the user's limit of instances is exhausted, each `add_watch` requests one again."""
 
     def __init__(self) -> None:
-        self._libc, self._file = ctypes.CDLL(None), None
+        self._libc, self._lock = ctypes.CDLL(None), threading.Lock()
+        self._file: io.FileIO | None = None
+
+    def _create_instance(self) -> None:
         if (descriptor := self._libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)) >= 0:
             self._file = io.FileIO(descriptor)
             weakref.finalize(self, self._file.close)
 
     def add_watch(self, directory: Path) -> int | None:
         """Return the watch descriptor, which is the same for all paths of one directory."""
+        with self._lock:
+            if self._file is None:
+                self._create_instance()
         if self._file is None:
             return None
         mask = _ADDITION_MASK | _REMOVAL_MASK
