@@ -10,6 +10,8 @@ from tests.pipeline.test_software_changes import (
     create_wal_database,
     hide_events,
     install_table,
+    measure_with_concurrent_write,
+    measure_with_old_directories,
     open_database,
 )
 
@@ -63,3 +65,40 @@ def test_database_readers_are_recognized_without_inotify(tmp_path, monkeypatch):
     with open_database(path) as reader:
         reader.execute("select * from gains").fetchall()
     assert readers.is_changed_only_by_readers(tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it cannot be told from a reverted rename")
+def test_hard_link_to_a_data_file_beside_a_replaced_cache_is_no_change(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    path = install_table(installation, has_record=False)
+    stage = FUNCTION | {"unchecked_inputs": [str(cache_path := path.with_name("cache.json"))]}
+    environment = measure_with_old_directories(installation, stage)
+    os.link(path, tmp_path / "staged.txt")
+    cache_path.write_text("{}")
+    assert not environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an executable file is checked as a program")
+def test_temporary_hard_link_to_an_executable_data_file_is_no_change(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    (path := install_table(installation, has_record=False)).chmod(0o755)
+    environment = installation.measure_stage(FUNCTION)
+    os.link(path, link := tmp_path / "staged.txt")
+    link.unlink()
+    assert not environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the later listing already has the directory")
+def test_data_directory_that_is_added_during_the_measurement_is_a_change(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    environment = measure_with_concurrent_write(installation, monkeypatch, "lib/gains/data-2026/table.txt")
+    assert environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the name has the form of a temporary file's")
+def test_new_template_with_a_long_name_is_a_change(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    install_table(installation, has_record=False)
+    environment = installation.measure_stage(FUNCTION)
+    installation.write_files({"lib/gains/data/tmpl_2026_01.txt": "2"})
+    assert environment.detect_change()

@@ -412,3 +412,41 @@ def test_inotify_instance_is_requested_again_after_a_failure(tmp_path, monkeypat
     (tmp_path / "gains.db-wal").touch()
     assert inotify.add_watch(tmp_path) == watch
     assert [(event.watch, event.name) for event in inotify.read_events()] == [(watch, "gains.db-wal")]
+
+
+@pytest.mark.parametrize(
+    ("name", "is_change"), [("tmpl_2026.txt", True), ("tmpl_3x9a1b.txt", False), ("tmplist.txt", False)]
+)
+def test_new_template_is_distinguished_from_a_temporary_file(installation, name, is_change):
+    install_table(installation, has_record=False)
+    environment = installation.measure_stage(FUNCTION)
+    installation.write_files({f"lib/gains/data/{name}": "2"})
+    assert environment.detect_change() == is_change
+
+
+def measure_with_concurrent_write(installation, monkeypatch, name):
+    def describe_data(*_):
+        installation.write_files({name: "2"})
+        return [], []
+
+    install_table(installation, has_record=False)
+    with monkeypatch.context() as patch:
+        patch.setattr(digests, "_describe_data", describe_data)
+        return installation.measure_stage(FUNCTION)
+
+
+@pytest.mark.parametrize(("name", "is_change"), [("2026.txt", True), ("cache.txt", False), ("1.json", False)])
+def test_data_file_that_is_added_during_the_measurement_is_new(installation, monkeypatch, name, is_change):
+    environment = measure_with_concurrent_write(installation, monkeypatch, f"lib/gains/data/{name}")
+    assert environment.detect_change() == is_change
+    assert not installation.measure_stage(FUNCTION).detect_change()
+
+
+@pytest.mark.parametrize(("name", "is_change"), [("data/2026.txt", True), ("build-1/fit", False)])
+def test_executable_data_files_are_searched_but_not_programs(installation, name, is_change):
+    install_table(installation, has_record=False).chmod(0o755)
+    installation.write_files({"lib/gains/bin/fit": SHELL})
+    environment = installation.measure_stage(FUNCTION)
+    assert not environment.detect_change()
+    installation.write_files({f"lib/gains/{name}": "2"})
+    assert environment.detect_change() == is_change

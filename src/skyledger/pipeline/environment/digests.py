@@ -181,14 +181,14 @@ def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Env
     started_at_ns = time.time_ns()
     with ExitStack() as processes:
         index = SoftwareIndex(processes)
-        environments = [_measure_stage(spec, name, directory, index) for name in spec.stages]
+        environments = [_measure_stage(spec, name, directory, index, started_at_ns) for name in spec.stages]
     for environment in environments:
         environment.detect_concurrent_change(started_at_ns)
     return environments
 
 
 def _measure_stage(
-    spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex
+    spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex, started_at_ns: int
 ) -> Environment:
     stage = spec.stages[stage_name]
     is_unchecked = build_unchecked_filter(stage, directory)
@@ -204,7 +204,7 @@ def _measure_stage(
             for path, files in finder.groups.items()
             if not (stage.environment and _SYSTEM_SOFTWARE.match(path))
         }
-        data_searches = iterate_data_searches(software, is_unchecked)
+        data_searches = iterate_data_searches(software, is_unchecked, started_at_ns)
         environment = Environment(
             [*labels, *finder.labels], [*groups, *software.values()], data_labels, searches, data_searches
         )

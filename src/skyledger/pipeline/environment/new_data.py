@@ -9,43 +9,65 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
+from skyledger.pipeline.environment.changes import find_written_path
 from skyledger.pipeline.environment.libraries import SoftwareFile
-from skyledger.pipeline.environment.programs import list_names
+from skyledger.pipeline.environment.programs import has_data_suffix, list_names
 from skyledger.pipeline.environment.searches import DirectorySearch
 from skyledger.pipeline.wal_databases import is_reader_file
 
-_JOB_OUTPUT = re.compile(r"cache|(?<![a-z])(tmp|(lock|log|out|output|temp)s?(?![a-z]))", re.IGNORECASE)
+# The word `tmpl` abbreviates "template", unless it may start the 8 random characters of `tempfile`.
+_JOB_OUTPUT = re.compile(
+    r"cache|(?<![a-z])(tmp(\w{8}|(?!l(?![a-z])))|(lock|log|out|output|temp)s?(?![a-z]))", re.IGNORECASE
+)
 
 
 def iterate_data_searches(
-    groups: Mapping[str, Iterable[SoftwareFile]], is_unchecked: Callable[[Path], bool]
+    groups: Mapping[str, Iterable[SoftwareFile]], is_unchecked: Callable[[Path], bool], started_at_ns: int
 ) -> Iterator[DirectorySearch]:
     """`groups` has the covered files of each library, by its path. The searches find only new entries."""
     for library, files in groups.items():
-        data = _LibraryData(Path(library), files, is_unchecked)
+        if library.endswith(".dist-info"):  # An installer that adds a file also replaces the RECORD.
+            continue
+        data = _LibraryData(Path(library), files, is_unchecked, started_at_ns)
         for directory in data.entry_names:
             yield DirectorySearch(directory, data.list_new_names, data.is_new_data)
 
 
 class _LibraryData:
     def __init__(
-        self, library: Path, files: Iterable[SoftwareFile], is_unchecked: Callable[[Path], bool]
+        self,
+        library: Path,
+        files: Iterable[SoftwareFile],
+        is_unchecked: Callable[[Path], bool],
+        started_at_ns: int,
     ) -> None:
         self._library, self._is_unchecked = library, is_unchecked
         self._file_names: defaultdict[Path, set[str]] = defaultdict(set)  # By directory.
         self._suffixes: defaultdict[Path, set[str]] = defaultdict(set)
         self._nested_names: defaultdict[Path, set[str]] = defaultdict(set)  # In its subdirectories.
-        for path in (Path(file.path) for file in files if file.is_data):
-            if path != library:
+        for file in files:
+            path = Path(file.path)
+            # A copy from some filesystems makes every file executable.
+            if path != library and (file.is_data or has_data_suffix(path)):
                 self._file_names[path.parent].add(path.name)
                 self._suffixes[path.parent].add(path.suffix)
                 if path.parent != library:
                     self._nested_names[path.parent.parent].add(path.name)
-        # A reader's empty log is not covered, and may get contents later.
         self.entry_names = {
-            directory: {name for name in list_names(directory) if not name.endswith("-wal")}
-            | self._file_names.get(directory, set())
+            directory: self._list_initial_names(directory, started_at_ns)
             for directory in self._file_names.keys() | self._nested_names.keys()
+        }
+
+    def _list_initial_names(self, directory: Path, started_at_ns: int) -> set[str]:
+        """Omit a file that the measurement, which began at `started_at_ns`, may have missed.
+
+        Also omit a reader's empty log, which is not covered, and may get contents later.
+        """
+        covered_names = self._file_names.get(directory, set())
+        return covered_names | {
+            name
+            for name in set(list_names(directory)) - covered_names
+            if not (name.endswith("-wal") or find_written_path([str(directory / name)], started_at_ns))
         }
 
     def list_new_names(self, directory: Path) -> list[str]:

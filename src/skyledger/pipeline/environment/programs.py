@@ -63,7 +63,15 @@ def is_code_file(path: Path) -> bool:
 
 
 def is_data_file(path: Path) -> bool:
-    return not (is_code_file(path) or path.suffix in _IMPORTABLE_SUFFIXES or ".so" in path.suffixes)
+    return not (is_code_file(path) or _is_importable(path))
+
+
+def has_data_suffix(path: Path) -> bool:
+    return bool(path.suffix) and not (path.suffix in _CODE_SUFFIXES or _is_importable(path))
+
+
+def _is_importable(path: Path) -> bool:
+    return path.suffix in _IMPORTABLE_SUFFIXES or ".so" in path.suffixes
 
 
 def build_name_filter(words: Iterable[str]) -> Callable[[str], bool]:
