@@ -27,3 +27,23 @@ A temporary hard link to a file of code still discards attempts, since it looks 
 The same testers showed that readers of a WAL database in `files` discard every attempt once the user has no inotify instance left, and the software checks had doubled the number in use.
 Both now share the process's one instance, and the message names the limit. The test is `test_database_readers_need_no_further_inotify_instance`.
 A process that gets no instance at all still cannot tell readers from other changes (`tests/known_bugs/test_software.py`).
+
+## Gaps in these fixes
+
+An independent tester (a model) of the fixes above found these on real clusters. No tester has checked the corrections.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A worker without an inotify instance stayed so after the limit was raised (a regression) | The shared instance kept the failure | Each new watch requests one again | `test_inotify_instance_is_requested_again_after_a_failure` |
+| A table arrived while a worker loaded the pipeline, and the release mixed results | The baseline was a listing from after the measurement | An uncovered file that was written since the measurement began is new | `test_data_file_that_is_added_during_the_measurement_is_new` |
+| A new table beside executable ones was missed | They counted as code, so their directory was not searched | A suffix that is not one of code suffices | `test_executable_data_files_are_searched_but_not_programs` |
+| A new `tmpl_2026.txt` was missed | Each word that starts with `tmp` meant a temporary file | The word `tmpl` does not, unless `tempfile` could have made the name | `test_new_template_is_distinguished_from_a_temporary_file` |
+
+**Cost.** Jobs that add files like a library's executable data now refuse the release too, unless `unchecked_inputs` lists the directory.
+
+**Open** (`tests/known_bugs/test_software.py`).
+
+- A hard link to a data file still discards attempts if the file is executable, or if its directory changes too (a regression since 9b0c7c3).
+  The tester suggested ignoring a data file with equal inode, size, modification time and mode. That would miss a table that is swapped by a rename and restored, which mixes results.
+- A data directory that appears during a load is missed, since a directory's timestamps do not say when it was created.
+- A name with 8 or more word characters after `tmp`, such as `tmpl_2026_01.txt`, is still taken for a temporary file. Matching only the word `tmp` would refuse releases for a job's `tmpfile.txt`.
