@@ -15,11 +15,14 @@ So does a store that meets a new leader after 60 s of silence, because a second 
 Loading the table at every failover would send each store every block and repeat every sweep.
 
 **A store without a leader.** A tester (a model) of this fix restored the registries on other addresses, and left one store of each site with the old cluster file.
-No reply cleared its table, and it deleted accepted packs from the site's storage. A store now defers deletions after 20 s without a reply (`test_store_defers_deletions_while_no_leader_answers`).
+No reply cleared its table, and it deleted accepted packs from the site's storage. Deferring deletions after 20 s without a reply was not enough: another tester (a model) lost packs with the same script, whose restore can finish sooner.
+A store now queues each file, and deletes it once a leader of the same history has answered a heartbeat that was sent after the file was found. The file then precedes any restore.
+Tests: `test_store_defers_deletions_while_no_leader_answers` and `test_store_without_a_leader_sweeps_no_pack_that_arrived_after_its_last_heartbeat`.
 
-**Open** (`tests/known_bugs/test_restores.py`). Such a store still deletes during those 20 s. Deleting only after a heartbeat that was sent after the listing would close that,
-but one wait for each block would limit sweeps to two blocks a second, and time ran out before a batched design.
-Nor is this detected: a restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
+That delays each deletion by up to one heartbeat. The new timing made `test_campaign_finishes_with_small_disks[800000]` stall. Its seeds 0 to 7 stall three times with this change (0, 2, 3)
+and three times without it (2, 3, 4), so it is the open part of 2.19, and the unchanged case is now among its expected failures.
+
+**Not covered.** A restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
 
 **Tests.** `test_restored_registry_ends_the_facts_of_the_undone_ledger` and `test_ordinary_failover_keeps_the_retention_table`.
 

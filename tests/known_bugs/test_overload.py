@@ -11,7 +11,12 @@ from tests.simulation.cluster import run_cluster
 from tests.simulation.overload import Bottleneck
 from tests.simulation.settings import LYRA, ONLY_LYRA, SITES, Settings
 from tests.simulation.test_overload import measure_overload
-from tests.simulation.test_store_space import LimitedDisks, build_settings, submit_small_shards
+from tests.simulation.test_store_space import (
+    LimitedDisks,
+    build_settings,
+    run_campaign_with_small_disks,
+    submit_small_shards,
+)
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
@@ -49,3 +54,8 @@ def test_sites_whose_stores_hold_two_large_shards_finish():
         await cluster.wait_for_acceptance()
 
     run_cluster(run_script, build_settings(seed=370002))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="2.19: three schedules of eight stall")
+def test_only_site_with_jobs_finishes_with_very_small_disks():
+    run_campaign_with_small_disks(800_000)

@@ -145,8 +145,12 @@ def test_campaign_is_blocked_if_the_space_is_held_by_shards_with_failed_jobs():
     run_cluster(run_script, build_settings(shares=ONLY_LYRA, pipeline={"permanent_failure_rate": 0.05}))
 
 
-@pytest.mark.parametrize("capacity_bytes", [800_000, 900_000, 1_000_000])
+@pytest.mark.parametrize("capacity_bytes", [900_000, 1_000_000])
 def test_campaign_finishes_with_small_disks(capacity_bytes):
+    run_campaign_with_small_disks(capacity_bytes)
+
+
+def run_campaign_with_small_disks(capacity_bytes):
     async def run_script(cluster):
         LimitedDisks(cluster, LYRA, capacity_bytes)
         await asyncio.sleep(2)

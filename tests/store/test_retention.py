@@ -108,6 +108,25 @@ async def test_store_defers_deletions_while_no_leader_answers():
 
 
 @simulate_test
+async def test_store_without_a_leader_sweeps_no_pack_that_arrived_after_its_last_heartbeat():
+    cluster = await start_cluster(sites=["lyra"])
+    registry = cluster.registries["lyra"]
+    registry.admission_s = 20
+    undone_seal = await cluster.seal_completions([complete_jobs(range(5))], 5)
+    await cluster.apply_retention(
+        "lyra", Retention("dr1", BLOCK, EPOCH, [(undone_seal.manifest, PACK_KINDS)], False)
+    )
+    registry.is_silent = True
+    _, packs = complete_jobs(range(5), "second attempt")
+    await cluster.connect_client().put_files(packs)
+    await asyncio.sleep(30)
+    assert all(len(cluster.list_holders(file)) == 2 for file, _ in packs)
+    registry.is_silent, registry.retentions, registry.leader_token = False, [], 1
+    await asyncio.sleep(30)
+    assert all(len(cluster.list_holders(file)) == 2 for file, _ in packs)
+
+
+@simulate_test
 async def test_ordinary_failover_keeps_the_retention_table():
     cluster = await start_cluster(sites=["lyra"])
     await cluster.apply_retention("lyra", Retention("dr1", 1, 2, None, False))

@@ -161,7 +161,7 @@ async def run_store(
                 prober.set_inbound_probes(update.has_open_campaign and heartbeat.disk_failure is None)
                 for site in filter(links.__contains__, prober.list_delegated_sites()):
                     links[site].cancel_downloads(lambda _: True)  # Small replies can keep them alive.
-                cleaner.apply_update(update)
+                cleaner.apply_update(update, sent_at)
                 if update.blocks or update.superseded_campaigns:
                     for link in links.values():
                         link.cancel_downloads(inventory.retention.is_refused)

@@ -42,21 +42,20 @@ class Cleaner:
         self._leader_token, self._updated_at = 0, 0.0
         self.failure: str | None = None  # Set while a block's cleanup fails repeatedly.
 
-    def apply_update(self, update: RetentionUpdate) -> None:
+    def apply_update(self, update: RetentionUpdate, sent_at: float) -> None:
         """Refuse files at once. Deletion follows in the background, so that it never delays a heartbeat."""
         if self._may_have_undone_facts(update):
             # As after a restart, the next heartbeat requests all facts, and the registry checks the copies.
             self._inventory.retention.clear()
+            self._inventory.pending_deletions.clear()
             self._inventory.request_repair()
             return
-        self._leader_token, self._updated_at = update.leader_token, get_time()
+        self._leader_token, self._updated_at = update.leader_token, sent_at
         if not self._inventory.retention.apply_update(update):
             return
         blocks = [(retention.campaign, retention.block) for retention in update.blocks]
-        blocks += self._inventory.deferred_blocks
-        self._inventory.deferred_blocks.clear()
         self._superseded_campaigns.update(summary.campaign for summary in update.superseded_campaigns)
-        if blocks or update.superseded_campaigns:
+        if blocks or update.superseded_campaigns or self._inventory.pending_deletions:
             self._schedule_cleanup(blocks)
 
     def _may_have_undone_facts(self, update: RetentionUpdate) -> bool:
@@ -79,7 +78,9 @@ class Cleaner:
             with contextlib.suppress(OSError):  # The campaigns stay queued.
                 await self._schedule_superseded_blocks()
             for blocks in split_batches(list(self._changed_blocks), DELETE_BATCH_BLOCKS):
-                await gather_results(map(self._delete_refused_files, blocks))
+                await gather_results(map(self._find_refused_files, blocks))
+                await self._delete_confirmed_files()
+            await self._delete_confirmed_files()
             await self._receiver.discard_stale_files()
             await self._receiver.probe_disk()
 
@@ -89,10 +90,14 @@ class Cleaner:
             self._schedule_cleanup([block for block in blocks if block[0] in campaigns])
             self._superseded_campaigns -= campaigns
 
-    async def _delete_refused_files(self, block: BlockKey) -> None:
+    async def _delete_confirmed_files(self) -> None:
+        """A file that appeared after the last answered heartbeat may be a restored registry's result."""
+        await self._inventory.delete_files_found_before(self._updated_at)
+
+    async def _find_refused_files(self, block: BlockKey) -> None:
         del self._changed_blocks[block]
         try:
-            await self._inventory.delete_refused(await self._inventory.list_files(block))
+            self._inventory.schedule_deletions(await self._inventory.list_files(block))
         except OSError as error:
             self._inventory.cleanup_failures[block] = str(error)
 
@@ -158,5 +163,5 @@ class Cleaner:
                 self._inventory.schedule_sweeps([block])  # The table was cleared or updated meanwhile.
                 return
             retention.refuse_unnamed_packs(file for file in swept_files if file not in named_files)
-            await self._inventory.delete_refused(swept_files)
+            self._inventory.schedule_deletions(swept_files)
             await asyncio.sleep(SWEEP_PAUSE_S)

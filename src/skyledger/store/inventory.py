@@ -2,16 +2,16 @@
 
 import abc
 import math
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import islice
 from random import Random
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
-from skyledger.store.concurrency import split_batches
 from skyledger.store.retention import RetentionTable
 from skyledger.system.clock import get_time
 
@@ -31,7 +31,7 @@ class Inventory(abc.ABC):
         self.unswept_blocks: dict[BlockKey, None] = {}  # Accepted, and not yet compared with the manifest.
         self.unreadable_files: dict[FileRef, FileRanges] = {}  # With the read that failed.
         self.cleanup_failures: dict[BlockKey, str] = {}  # Why a listing or a deletion failed.
-        self.deferred_blocks: dict[BlockKey, None] = {}  # Their deletions wait for a leader's reply.
+        self.pending_deletions = OrderedDict[FileRef, float]()  # With the time when each was found.
         self._copies_in_flight: Counter[FileRef] = Counter()
 
     @property
@@ -112,16 +112,20 @@ class Inventory(abc.ABC):
             else:
                 self.retention.request_if_evicted(block)  # The reply schedules it again.
 
-    async def delete_refused(self, files: Iterable[FileRef]) -> None:
-        """Delete those of the stored `files` that the retention table refuses."""
-        for batch in split_batches(filter(self.retention.is_refused, files), DELETE_BATCH_FILES):
-            if get_time() >= self.admitted_until:  # A restore may have undone the table's facts meanwhile.
-                self.deferred_blocks.update(dict.fromkeys((file.campaign, file.block) for file in batch))
-                continue
+    def schedule_deletions(self, files: Iterable[FileRef]) -> None:
+        """Queue those of the stored `files` that the retention table refuses."""
+        for file in filter(self.retention.is_refused, files):
+            self.pending_deletions.setdefault(file, get_time())
+
+    async def delete_files_found_before(self, time: float) -> None:
+        pending = self.pending_deletions
+        while batch := [file for file in islice(pending, DELETE_BATCH_FILES) if pending[file] < time]:
+            for file in batch:
+                del pending[file]
             for file, error in (await self._delete_files(batch)).items():
                 self.cleanup_failures[file.campaign, file.block] = str(error)
 
-    async def _apply_retention(self, new_files: Sequence[FileRef]) -> None:
+    def _apply_retention(self, new_files: Sequence[FileRef]) -> None:
         """A retention update may have arrived while `new_files` were being written."""
         self.schedule_sweeps((file.campaign, file.block) for file in new_files)
-        await self.delete_refused(new_files)
+        self.schedule_deletions(new_files)

@@ -83,7 +83,7 @@ class LocalInventory(Inventory):
             )
             self._commit_count += 1
             self._add_files(files)
-        await self._apply_retention(files)
+        self._apply_retention(files)
         return [self.get_state(file) for file in files]
 
     async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:

@@ -99,7 +99,7 @@ class SiteInventory(Inventory):
         for file in files:
             self._missing_since.pop(file, None)
             self._end_quarantine(file)
-        await self._apply_retention(files)
+        self._apply_retention(files)
         return [FileState.REFUSED if self.retention.is_refused(file) else FileState.HELD for file in files]
 
     async def _confirm_files(self, files: list[FileRef]) -> None:
