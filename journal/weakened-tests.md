@@ -10,7 +10,7 @@ A model that wrote none of these changes decided whether each old test was wrong
 | e9ae527, the liveness deadline | Wrong | The fault itself outlasted the deadline. The extension is the fault's duration and one documented retry delay, only after that fault. Kept |
 | 36d31b8, three checkers | Wrong | They blamed a reply's delay, a cause that had ended, and an exception whose waiter had not yet run. No limit grew. Kept |
 | cc98446, excused attempts | Wrong | R20 refunds attempts on a machine that fails a probe. Since abf2f93 only that site, machine and stage are excused, until a success. Kept |
-| 406b1c7, scattered `readable_at` | Right | The workload avoided bug 2.22, which is [open](bug-scattered-readability.md) and has an expected failure |
+| 406b1c7, scattered `readable_at` | Right | The workload avoided bug 2.22, which is now [fixed](bug-scattered-readability.md) and has a test |
 | 22a18d6, chains' workers | Wrong, replacement too weak | A site without a share keeps no blocks, so its jobs run again. That workload is back, and chains with several sites, which required no reuse, now require it of every job that stays at its site |
 | 55e0981, `no_r2_copies` | Wrong | The leader repairs a missing copy, so one mutation no longer broke R2. `test_holdings.py` tests that repair. Kept |
 | 55e0981, Slurm | Wrong | `COMPLETING` follows the pilot's exit. The test still refuses a running pilot, and then requires `COMPLETED`. Kept |
@@ -33,3 +33,17 @@ A model that wrote none of these changes decided whether each old test was wrong
 
 The deleted tests of 6.1 are back: publication with a dead store is in `tests/end_to_end`, and the cached lookup passes since its fix.
 For 6.5, `tests/end_to_end/test_tutorial.py` follows the tutorial, and `tests/simulation/test_backpressure.py` fills a registry's queues.
+
+## Edits from 8314353 to cf2ef5d
+
+An independent reader (a model) went through 107 edited test files. In 36 the old test was wrong or outdated and its replacement as strict, 51 edits were mechanical, 14 were stricter, and two were not checked.
+Three edits had weakened four files, and 8dab6fb undid them:
+
+| Edit | Verdict |
+| --- | --- |
+| 07e54c8 replaced the expected failure of 2.19 by a test with other timing | The old one still fails, and is an expected failure again |
+| e44890c slowed the link of `test_slow_links.py` | It no longer checked the routes under load. Another test now does |
+| 903faf3 exempted requests from the simulator's message limit | The real transport splits only replies. Restored |
+
+Other testers (models) noted two more. The mutation `no_r13` also disables R12.9, which now stops the same fault, so it no longer shows that R13 alone is needed.
+The test that replaced `h14_killed_supervisor_leaves_processes` waits for the supervisor's scan; the remaining second has an expected failure.
