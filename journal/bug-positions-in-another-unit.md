@@ -16,6 +16,6 @@ An additional table may lose 8 more rows within reach, or one faint source on a 
 
 **Not detected.** Wrong positions that still give each job a row in its patch, and additional tables of results from earlier builds.
 
-**Cost.** Rows and manifests have version 4, with about 13 bytes per patch job and table. With `tables`, publication reads the patch manifests once more.
+**Cost.** Rows have version 4, and manifests four more columns, with about 13 bytes per patch job and table. With `tables`, publication reads the patch manifests once more.
 A wrong unit no longer fails the first job: `jobs run` warns, `status` shows a catalog that loses nearly all rows, and publication refuses.
 A list of targets wholly outside the survey, or that differs between jobs, may need `allow_distant_rows`.

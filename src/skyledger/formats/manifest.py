@@ -17,9 +17,9 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.specs.stored import AddedIn, StoredMap
 from skyledger.system.disk import Buffer
 
-HEADER_KEY = b"skyledger.manifest.v4"
+HEADER_KEY = b"skyledger.manifest.v3"
 # Earlier versions lack some columns (docs/formats.md).
-_EARLIER_HEADER_KEYS = (b"skyledger.manifest.v1", b"skyledger.manifest.v2", b"skyledger.manifest.v3")
+_EARLIER_HEADER_KEYS = (b"skyledger.manifest.v1", b"skyledger.manifest.v2")
 OUTCOMES = ("succeeded", "excluded")
 
 

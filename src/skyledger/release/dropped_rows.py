@@ -171,7 +171,7 @@ def _encode_counts(contents: bytes) -> bytes:
         records["table"] = _hash_name(table)
         fields = ("row_count", "dropped_count", "position_digest", "position_fault")
         names = {field: f"{table}_{field}" for field in fields} | {"patch": "patch"}
-        if table == CATALOG_OUTPUT:  # Manifests of versions 2 and 3 also have this column.
+        if table == CATALOG_OUTPUT:  # Manifests of 1ef9322 and 8131c54 also have this column.
             names["dropped_count"] = "dropped_row_count"
         for field, name in names.items():
             if name in manifest.file.schema.names:

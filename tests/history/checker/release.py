@@ -89,7 +89,7 @@ def load_release(directory: Path) -> Release:
 
 def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
     file = pq.ParquetFile(path)
-    header = json.loads(file.metadata.metadata[b"skyledger.manifest.v4"])
+    header = json.loads(file.metadata.metadata[b"skyledger.manifest.v3"])
     rows = file.read().to_pylist()
     if header["block"] in release.blocks:
         release.file_errors.append(f"block {header['block']} has two manifests")
