@@ -21,6 +21,7 @@ Tests: `test_store_defers_deletions_while_no_leader_answers` and `test_store_wit
 
 That delays each deletion by up to one heartbeat. The new timing made `test_campaign_finishes_with_small_disks[800000]` stall. Its seeds 0 to 7 stall three times with this change (0, 2, 3)
 and three times without it (2, 3, 4), so it is the open part of 2.19, and the unchanged case is now among its expected failures.
+A tester (a model) reproduced those seeds and agreed. With 900 and 1,000 kB, it saw one stall in 16 runs both before and after this change.
 
 **Not covered.** A restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
 

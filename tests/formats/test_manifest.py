@@ -108,7 +108,7 @@ def test_manifest_is_compact_and_its_footer_lists_the_packs():
 def test_other_parquet_file_is_rejected():
     sink = pa.BufferOutputStream()
     pq.write_table(pa.table({"a": [1]}), sink)
-    with pytest.raises(ValueError, match=r"not a skyledger\.manifest\.v4 file"):
+    with pytest.raises(ValueError, match=r"not a skyledger\.manifest\.v3 file"):
         Manifest(sink.getvalue())
 
 
