@@ -8,6 +8,6 @@
 
 **Not fixed.** Stored leaves keep their groups, and a leaf's rows are divided evenly, whatever their sizes. Decoding part of a group would bypass both caches, whose unit it is.
 
-**Test.** `test_row_groups_of_array_columns_are_bounded_in_bytes`.
+**Test.** `test_row_groups_of_array_columns_are_bounded_in_bytes`. The rest is an expected failure in `tests/known_bugs/test_catalog_server.py`.
 
 **Cost.** Such leaves have larger footers. Other leaves keep their bytes.
