@@ -21,11 +21,11 @@ to move after one `fence_after_s`; it now waits for two.
 
 ## What remains open
 
-If nobody acts before the timeout, those done jobs still run again. These designs were traced through the code, and none was built:
+If nobody acts before the timeout, those done jobs still run again. These designs were traced through the code:
 
 | Design | Obstacle |
 | --- | --- |
-| Copy the done rows and packs to the new owner | The release would have results of a revoked epoch, which P2 forbids and `verify` refuses. Relabelling them would falsify their provenance |
+| Copy the done rows and packs to the new owner | The release would have results of a revoked epoch, which P2 forbids. Relabelling them was tried (below) |
 | Move only the remaining jobs | The plan fixes the blocks, and each has one owner, epoch and manifest |
 | Let another site's workers run them under the owner's epoch | It keeps every promise, but needs leases, reports and pack writes across sites, a site for each row, and a new release format |
 | Let the new owner reuse the done results, as a successor does | Reuse reads accepted manifests with a receipt, and a partly done block has neither |
@@ -38,6 +38,18 @@ Two cheaper designs were later run on the bug's script, with real processes, and
 | --- | --- |
 | Never move a started block (the move was removed) | No job was revoked, but the campaign stopped with 37 of 92 jobs accepted. That breaks the promise that such a job moves |
 | Start a block only where `max_memory_gb` fits (emulated with `memory_gb = max_memory_gb`) | No job was revoked and the campaign completed, but the small site ran none of the 92 jobs. It would idle even if no job outgrew it, and jobs that outgrow a time limit would still move |
+
+Copying was then prototyped in the simulator, where the unchanged move revoked 14 done jobs. The old owner's leader read their packs, stored them at the new owner under the next epoch,
+and committed the relabelled completions there after the move. The prototype called the other leader directly, without a protocol.
+
+| Case | Result |
+| --- | --- |
+| No fault | All 14 results were kept, and the release verified. But the done count still fell by 11 to 13 between the move and the commits, and 14 jobs counted as refused |
+| Provenance | The manifest named the new site and epoch for rows that a worker of the old site had computed |
+| The old owner's leader loses power just after the move | No result was kept: the move closes the block's progress, so its successor has nothing to send |
+
+A correct version needs the new owner to commit the rows before the move, a state in which a started block refuses outcomes, and a site and epoch for each row in the manifest.
+That changes the registry's entries, the release format and P2. Time ran out for building and testing it, and the prototype was discarded.
 
 Patch jobs that were done with a catalog schema that did not become the campaign's also still run again.
 

@@ -1,4 +1,4 @@
-# Publication waits while two sites each lack a store (2.15, a limit)
+# Publication waits while two sites each lack a store (2.15, open)
 
 **Found** in our own runs, as H4, and reproduced by an independent tester (a model) of histories. Each site had two stores, and one was dead at each of two sites.
 
@@ -7,7 +7,9 @@ and the [fault budget](../docs/guarantees.md#fault-budget) allows each other sit
 so the lost store can be the one with the copy. A committed release, which is write-once, would then have no documents. Two sites with `pack_copies` copies each always keep one.
 [The first fix](release.md#one-copy-per-site-lost) committed releases with too few copies. Publishing sooner needs documents that any later build can derive again from the ledger, byte for byte.
 
-The tester's script demanded that unsafe release, so it was removed. An independent tester (a model) reached the same conclusion.
+An independent tester (a model) reached the same conclusion. The wait still contradicts the promise that one failed store stops no publication, so it is a known issue:
+no fix keeps both that promise and the fault budget while a release has new files. `tests/known_bugs/test_publication.py` is the expected failure, with the faults and the timeout of the tester's script.
+A third store at each site avoids the wait.
 
 **Fix.** The refusal named only files and sites. It now starts with the problems that name the silent or failed stores and links.
 

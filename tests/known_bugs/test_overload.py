@@ -56,6 +56,9 @@ def test_sites_whose_stores_hold_two_large_shards_finish():
     run_cluster(run_script, build_settings(seed=370002))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="2.19: three schedules of eight stall")
+@pytest.mark.timeout(1200)
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="2.19: some schedules fill the stores")
 def test_only_site_with_jobs_finishes_with_very_small_disks():
-    run_campaign_with_small_disks(800_000)
+    """Seeds 2 and 0 stall. The others keep the test failing if an unrelated change alters the schedules."""
+    for seed in (2, 0, 1, *range(3, 12)):
+        run_campaign_with_small_disks(800_000, seed)

@@ -150,7 +150,7 @@ def test_campaign_finishes_with_small_disks(capacity_bytes):
     run_campaign_with_small_disks(capacity_bytes)
 
 
-def run_campaign_with_small_disks(capacity_bytes):
+def run_campaign_with_small_disks(capacity_bytes, seed=0):
     async def run_script(cluster):
         LimitedDisks(cluster, LYRA, capacity_bytes)
         await asyncio.sleep(2)
@@ -158,4 +158,4 @@ def run_campaign_with_small_disks(capacity_bytes):
         await asyncio.sleep(120)
         await cluster.wait_for_acceptance()
 
-    run_cluster(run_script, build_settings(shares=ONLY_LYRA))
+    run_cluster(run_script, build_settings(shares=ONLY_LYRA, seed=seed))
