@@ -13,6 +13,7 @@ from tests.pipeline.test_software_changes import (
     measure_with_concurrent_write,
     measure_with_old_directories,
     open_database,
+    overwrite_with_equal_times,
 )
 
 pytestmark = pytest.mark.known_bug
@@ -31,12 +32,12 @@ def test_other_machines_brief_shadow_during_an_unrelated_installation_is_a_chang
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a hard link also sets only the ctime")
-def test_data_file_that_is_overwritten_with_equal_size_and_times_is_a_change(tmp_path, monkeypatch):
+def test_data_file_that_is_overwritten_and_restored_between_checks_is_a_change(tmp_path, monkeypatch):
     installation = Installation(tmp_path, monkeypatch)
-    status = (path := install_table(installation, has_record=False)).stat()
+    path = install_table(installation, has_record=False)
     environment = installation.measure_stage(FUNCTION)
-    path.write_text("2")
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    for contents in (b"2", path.read_bytes()):
+        overwrite_with_equal_times(path, contents)
     assert environment.detect_change()
 
 

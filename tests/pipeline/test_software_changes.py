@@ -7,6 +7,7 @@ import shutil
 import sqlite3
 import sys
 import time
+from unittest import mock
 
 import pytest
 
@@ -108,9 +109,9 @@ def rename_and_restore(path):
     backup.rename(path)
 
 
-def overwrite_with_equal_times(path):
+def overwrite_with_equal_times(path, contents=None):
     status = path.stat()
-    path.write_bytes(path.read_bytes())
+    path.write_bytes(contents or path.read_bytes())
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
@@ -275,6 +276,29 @@ def test_temporary_hard_link_to_a_data_file_is_no_change(installation, has_recor
     link.unlink()
     path.chmod(0o644)
     assert not environment.detect_change()
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+@pytest.mark.parametrize("link_file", [None, os.link, os.symlink])
+@pytest.mark.parametrize("name", [TABLE, LIBRARY])
+def test_overwrite_with_equal_size_and_times_is_a_change(installation, name, link_file, has_record):
+    install_table(installation, has_record)
+    (path := installation.root / name).write_text("#1")
+    if link_file:
+        link_file(path.rename(installation.root / "cached"), path)
+    environment = installation.measure_stage(FUNCTION)
+    overwrite_with_equal_times(path, b"#2")
+    assert environment.detect_change() and environment.changed_path
+    assert installation.measure_stage(FUNCTION).software_digest != environment.software_digest
+
+
+def test_hard_link_makes_only_one_check_read_the_file(installation, monkeypatch):
+    path = install_table(installation, has_record=False)
+    environment = installation.measure_stage(FUNCTION)
+    monkeypatch.setattr(digests, "_hash_file", hash_file := mock.Mock(wraps=digests._hash_file))
+    os.link(path, installation.root / "staged.txt")
+    assert not any(environment.detect_change() for _ in range(3))
+    assert [call.args[0].path for call in hash_file.call_args_list] == [str(path)]
 
 
 @pytest.mark.parametrize("change_file", [lambda path: path.chmod(0o600), rename_and_restore])

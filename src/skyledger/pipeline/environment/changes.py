@@ -4,7 +4,7 @@ import contextlib
 import os
 import stat
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,7 +26,10 @@ class _PathState(NamedTuple):
 class PathSnapshot:
     """The state of files, and of the directories and symbolic links that lead to them. Methods block."""
 
-    def __init__(self, paths: Iterable[str]) -> None:
+    def __init__(self, paths: Iterable[str], has_other_contents: Callable[[int], bool]) -> None:
+        """`has_other_contents` gets the inode of a file whose new ctime may come from a hard link."""
+        self._has_other_contents = has_other_contents
+        self._verified_states: dict[str, _PathState] = {}  # A file is read only once for each ctime.
         self._states = {str(path): _read_state(path) for path in list_traversed_paths(map(Path, paths))}
         self._parent_times = {
             path: _read_modified_ns(path) for path in set(map(os.path.dirname, self._states))
@@ -52,7 +55,13 @@ class PathSnapshot:
         else:
             return True
         parent = os.path.dirname(path)
-        return may_be_renamed and _read_modified_ns(parent) != self._parent_times[parent]
+        if may_be_renamed and _read_modified_ns(parent) != self._parent_times[parent]:
+            return True
+        if not after.is_directory and self._verified_states.get(path) != after:
+            if self._has_other_contents(after.inode):
+                return True
+            self._verified_states[path] = after
+        return False
 
 
 def find_written_path(paths: Iterable[str], start_ns: int) -> str | None:

@@ -10,7 +10,8 @@ import re
 import sys
 import threading
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack
 from itertools import chain
 from pathlib import Path
@@ -77,14 +78,22 @@ class Environment:
         self.snapshot = FileSnapshot((file.path for file in files), ignores_ctime=True)
         # A symbolic link that leads to a searched directory may briefly select another installation.
         directories = (str(item.directory) for item in self._search_monitor.searches if item.is_installation)
-        self._path_snapshot = PathSnapshot([*frequent_paths, *filter(os.path.isdir, directories)])
+        hashed_files: defaultdict[int, list[SoftwareFile]] = defaultdict(list)  # By inode.
+        has_other_contents = functools.partial(_has_other_contents, hashed_files)
+        self._path_snapshot = PathSnapshot(
+            [*frequent_paths, *filter(os.path.isdir, directories)], has_other_contents
+        )
         self._infrequent_paths = self.snapshot.versions.keys() - frequent_paths
-        self._infrequent_snapshot = PathSnapshot(self._infrequent_paths)
+        self._infrequent_snapshot = PathSnapshot(self._infrequent_paths, has_other_contents)
         self.has_large_library = bool(self._infrequent_paths)
         self._data_paths = {os.path.realpath(file.path): file.path for file in files if file.is_data}
         self._code_paths = [file.path for file in files if file.name and not file.is_data]
         self.is_watched = bool(files or self._search_monitor.searches)
-        lines = {f"{file.name} {file.sha256 or _hash_file(file)}" for file in files if file.name}
+        files = [file._replace(sha256=file.sha256 or _hash_file(file)) for file in files if file.name]
+        for file in files:
+            if version := self.snapshot.versions[file.path]:
+                hashed_files[version[1]].append(file)
+        lines = {f"{file.name} {file.sha256}" for file in files}
         lines.update(labels or ())
         length, all_lines = SOFTWARE_DIGEST_LENGTH, lines.union(data_labels or ())
         self.software_digest = "" if labels is None else _hash_lines(lines)[-length:]
@@ -281,6 +290,13 @@ def _read_declaration(value: str, directory: Path | None) -> tuple[list[str], li
     except OSError as error:
         raise InputError(f"environment = {value!r}: cannot read the lock file: {error}") from error
     return [], [[file]]
+
+
+def _has_other_contents(hashed_files: Mapping[int, list[SoftwareFile]], inode: int) -> bool:
+    try:
+        return any(_hash_file(file) != file.sha256 for file in hashed_files.get(inode, ()))
+    except OSError:
+        return True
 
 
 def _hash_lines(lines: Iterable[str]) -> str:
