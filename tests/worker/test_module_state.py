@@ -101,6 +101,7 @@ def compare_state(tmp_path, monkeypatch):
         ("GENERATOR = np.random.default_rng()", "GENERATOR.spawn(1)"),
         ("GENERATOR = np.random.RandomState()", "GENERATOR.normal()"),
         ("VALUES = pa.array([1.0])", "np.frombuffer(VALUES.buffers()[1])[0] = 2"),
+        ("VALUES = pa.py_buffer(bytearray(16))[8:][:4]", "memoryview(VALUES.parent.parent)[8] = 2"),
         ("class Mask(enum.Flag): BAD = 1", "Mask.BAD.count = 1"),
         ("class Root(pathlib.PosixPath): pass\nROOT = Root()", "ROOT.count = 1"),
         ("class Camera: __dict__ = property(lambda _: {})\nCAMERA = Camera()", "CAMERA.gain = 2"),
@@ -116,6 +117,12 @@ def test_change_is_detected(compare_state, header, statement):
     [
         ("FLAT = np.ones((400, 400))", "FLAT * 2; str(DIRECTORY / 'flat.npy')"),
         ("TABLE = pa.table({'ra': [1.0]})", "TABLE['ra'].to_numpy(), TABLE.schema"),
+        (
+            "TABLE = pa.table({'ra': [1.0]})\n"
+            "with pa.ipc.new_file(DIRECTORY / 'stars.arrow', TABLE.schema) as writer: writer.write(TABLE)\n"
+            "TABLE = pa.ipc.open_file(pa.OSFile(str(DIRECTORY / 'stars.arrow'))).read_all(); del writer",
+            "TABLE['ra'].to_numpy(), TABLE.slice(1)",
+        ),
         ("LOGGER = logging.getLogger(__name__)", "LOGGER.debug('job'); warnings.warn('job', ImportWarning)"),
         ("PATTERN = re.compile('a'); LOCK = threading.Lock()", "with LOCK: PATTERN.match('a')"),
         ("with open(__file__) as file: TEXT = file.read()", "TEXT.split()"),
@@ -182,7 +189,7 @@ def test_reading_is_no_change(compare_state, header, statement):
         (
             "from scipy.spatial import KDTree\nTREE = KDTree(np.eye(3))",
             "TREE.query([0, 0, 1])",
-            "TREE.data[0, 0] = 5",
+            "ctypes.memset(TREE.data.ctypes.data, 1, 8)",  # The array is read-only since scipy 1.18.
         ),
         (
             "from numba.core.registry import CPUDispatcher\n@CPUDispatcher\ndef scale(flux): return 2 * flux",

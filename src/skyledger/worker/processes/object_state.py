@@ -113,11 +113,15 @@ class ObjectDescriber:
     def describe_arrow_buffer(self, buffer: Any) -> object:
         """An immutable buffer may map a file, and all slices of an array have the same buffers."""
         self.constants.append(buffer)  # No other buffer can then get its address.
-        memory_range = buffer.address, buffer.size
-        if buffer.is_mutable and memory_range not in self._written_ranges:
-            self._written_ranges.add(memory_range)
-            self.describe_bytes(buffer)
-        return memory_range
+        mutable_buffer, ancestor = None, buffer
+        while ancestor is not None:  # A job can write through the parent of an immutable slice.
+            mutable_buffer, ancestor = ancestor if ancestor.is_mutable else mutable_buffer, ancestor.parent
+        if mutable_buffer is not None:
+            memory_range = mutable_buffer.address, mutable_buffer.size
+            if memory_range not in self._written_ranges:
+                self._written_ranges.add(memory_range)
+                self.describe_bytes(mutable_buffer)
+        return buffer.address, buffer.size
 
     def describe_mapping(self, mapping: mmap.mmap) -> object:
         if mmap.mmap.closed.__get__(mapping):  # type: ignore[attr-defined]
