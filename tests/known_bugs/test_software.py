@@ -10,7 +10,6 @@ from tests.pipeline.test_software_changes import (
     create_wal_database,
     hide_events,
     install_table,
-    measure_with_concurrent_write,
     measure_with_old_directories,
     open_database,
     overwrite_with_equal_times,
@@ -89,17 +88,19 @@ def test_temporary_hard_link_to_an_executable_data_file_is_no_change(tmp_path, m
     assert not environment.detect_change()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the later listing already has the directory")
-def test_data_directory_that_is_added_during_the_measurement_is_a_change(tmp_path, monkeypatch):
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a distribution's digest covers its RECORD")
+def test_new_data_file_beside_those_of_a_record_is_a_change(tmp_path, monkeypatch):
     installation = Installation(tmp_path, monkeypatch)
-    environment = measure_with_concurrent_write(installation, monkeypatch, "lib/gains/data-2026/table.txt")
+    install_table(installation, has_record=True)
+    environment = installation.measure_stage(FUNCTION)
+    installation.write_files({"lib/gains/data/2026.txt": "2"})
     assert environment.detect_change()
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the name has the form of a temporary file's")
-def test_new_template_with_a_long_name_is_a_change(tmp_path, monkeypatch):
+def test_new_template_with_8_characters_after_tmp_is_a_change(tmp_path, monkeypatch):
     installation = Installation(tmp_path, monkeypatch)
     install_table(installation, has_record=False)
     environment = installation.measure_stage(FUNCTION)
-    installation.write_files({"lib/gains/data/tmpl_2026_01.txt": "2"})
+    installation.write_files({"lib/gains/data/tmpl_galaxy.txt": "2"})
     assert environment.detect_change()

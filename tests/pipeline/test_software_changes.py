@@ -3,16 +3,19 @@
 import contextlib
 import ctypes
 import os
+import runpy
 import shutil
 import sqlite3
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
 
 from skyledger.pipeline.environment import digests, removals
 from skyledger.pipeline.wal_databases import ReaderMonitor
+from skyledger.system import inotify
 from skyledger.system.inotify import Inotify
 from tests.pipeline.test_data_files import block_mount  # noqa: F401
 from tests.pipeline.test_environment import (
@@ -439,7 +442,16 @@ def test_inotify_instance_is_requested_again_after_a_failure(tmp_path, monkeypat
 
 
 @pytest.mark.parametrize(
-    ("name", "is_change"), [("tmpl_2026.txt", True), ("tmpl_3x9a1b.txt", False), ("tmplist.txt", False)]
+    ("name", "is_change"),
+    [
+        ("tmpl_2026.txt", True),
+        ("tmpl_2026_01.txt", True),
+        ("tmpl_elliptical.txt", True),
+        ("tmpl_3x9a1b.txt", False),
+        ("tmpl_3x9a1b_flat.txt", False),
+        ("tmpk3x9a_1bflat.txt", False),
+        ("tmplist.txt", False),
+    ],
 )
 def test_new_template_is_distinguished_from_a_temporary_file(installation, name, is_change):
     install_table(installation, has_record=False)
@@ -464,6 +476,40 @@ def test_data_file_that_is_added_during_the_measurement_is_new(installation, mon
     environment = measure_with_concurrent_write(installation, monkeypatch, f"lib/gains/data/{name}")
     assert environment.detect_change() == is_change
     assert not installation.measure_stage(FUNCTION).detect_change()
+
+
+@pytest.mark.parametrize(
+    ("name", "is_change"),
+    [("data-2026/table.txt", True), ("cache/table.txt", False), ("data-2026/1.txt", False)],
+)
+def test_data_directory_that_is_added_during_the_measurement_is_new(
+    installation, monkeypatch, name, is_change
+):
+    environment = measure_with_concurrent_write(installation, monkeypatch, f"lib/gains/{name}")
+    assert environment.detect_change() == is_change
+    assert not installation.measure_stage(FUNCTION).detect_change()
+
+
+def test_data_directory_that_is_moved_in_during_the_measurement_is_new(installation, monkeypatch):
+    def describe_data(*_):
+        staged_directory.rename(installation.root / "lib/gains/data-2026")
+        return [], []
+
+    install_table(installation, has_record=False)
+    installation.write_files({"staged/table.txt": "2"})
+    os.utime(staged_directory := installation.root / "staged", (time.time() - 60,) * 2)
+    with monkeypatch.context() as patch:
+        patch.setattr(digests, "_describe_data", describe_data)
+        assert installation.measure_stage(FUNCTION).detect_change()
+    assert not installation.measure_stage(FUNCTION).detect_change()
+
+
+def test_concurrent_threads_share_one_inotify_dispatcher(monkeypatch):
+    module = runpy.run_path(inotify.__file__)  # A copy that no thread has used.
+    monkeypatch.setattr(module["Inotify"], "__init__", lambda _: time.sleep(0.2))
+    with ThreadPoolExecutor(2) as pool:
+        first, second = map(pool.submit, [module["get_dispatcher"]] * 2)
+    assert first.result() is second.result()
 
 
 @pytest.mark.parametrize(("name", "is_change"), [("data/2026.txt", True), ("build-1/fit", False)])

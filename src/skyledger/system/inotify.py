@@ -1,7 +1,6 @@
 """Reports the entries that this machine's processes add to directories, or remove from them."""
 
 import ctypes
-import functools
 import io
 import os
 import struct
@@ -77,4 +76,8 @@ class Dispatcher:
                 subscriber.record_event(event)
 
 
-get_dispatcher = functools.cache(Dispatcher)
+_dispatcher = Dispatcher()  # `functools.cache` could create one for each of two concurrent threads.
+
+
+def get_dispatcher() -> Dispatcher:
+    return _dispatcher

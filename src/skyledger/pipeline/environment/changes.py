@@ -77,6 +77,14 @@ def find_written_path(paths: Iterable[str], start_ns: int) -> str | None:
     return None
 
 
+def is_renamed_since(directory: Path, start_ns: int) -> bool:
+    """A rename sets only the ctime. As in `find_written_path`, a time in the future is ignored."""
+    state = _read_state(directory)
+    if state is None:
+        return False
+    return max(start_ns, state.modified_ns + MAX_TIMESTAMP_SKEW_NS) <= state.changed_ns <= time.time_ns()
+
+
 def _read_state(path: str | Path) -> _PathState | None:
     with contextlib.suppress(OSError):
         status = os.lstat(path)

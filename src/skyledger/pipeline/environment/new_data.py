@@ -9,15 +9,16 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 
-from skyledger.pipeline.environment.changes import find_written_path
+from skyledger.pipeline.environment.changes import find_written_path, is_renamed_since
 from skyledger.pipeline.environment.libraries import SoftwareFile
 from skyledger.pipeline.environment.programs import has_data_suffix, list_names
 from skyledger.pipeline.environment.searches import DirectorySearch
 from skyledger.pipeline.wal_databases import is_reader_file
 
-# The word `tmpl` abbreviates "template", unless it may start the 8 random characters of `tempfile`.
+# The word `tmpl` abbreviates "template", unless a word ends after the 8 random characters of `tempfile`.
 _JOB_OUTPUT = re.compile(
-    r"cache|(?<![a-z])(tmp(\w{8}|(?!l(?![a-z])))|(lock|log|out|output|temp)s?(?![a-z]))", re.IGNORECASE
+    r"cache|(?<![a-z])(tmp(\w{8}(?![a-z\d])|(?!l(?![a-z])))|(lock|log|out|output|temp)s?(?![a-z]))",
+    re.IGNORECASE,
 )
 
 
@@ -67,8 +68,19 @@ class _LibraryData:
         return covered_names | {
             name
             for name in set(list_names(directory)) - covered_names
-            if not (name.endswith("-wal") or find_written_path([str(directory / name)], started_at_ns))
+            if not (name.endswith("-wal") or self._is_added_since(directory / name, started_at_ns))
         }
+
+    def _is_added_since(self, path: Path, started_at_ns: int) -> bool:
+        """A directory counts if it has an uncovered data file, and that file or its own name is new."""
+        if find_written_path([str(path)], started_at_ns):
+            return True
+        names = self._nested_names.get(path.parent, set()) - self._file_names.get(path, set())
+        names = names and names.intersection(list_names(path))
+        return bool(names) and (
+            is_renamed_since(path, started_at_ns)
+            or bool(find_written_path((str(path / name) for name in names), started_at_ns))
+        )
 
     def list_new_names(self, directory: Path) -> list[str]:
         names = set(list_names(directory)) - self.entry_names[directory]
