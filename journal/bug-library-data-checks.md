@@ -14,13 +14,10 @@ Independent testers (models) of the software checks found these on real clusters
 
 `test_earlier_load_is_still_checked_after_a_reload` (`tests/worker`) replaces a deleted test case: a reload for a data file must not end the checks of the running attempts.
 
-**Rejected.** Counting every new file of a library would refuse the release of each campaign whose jobs write a cache or log there. Hashing a data file after each new ctime would read it for every job that links it.
+**Rejected.** Counting every new file of a library would refuse the release of each campaign whose jobs write a cache or log there.
 
 **Cost.** A check reads the status of each data directory of a library without a RECORD. Jobs that add files like a library's own data refuse the release, unless `unchecked_inputs` lists the directory.
 An upgrade that removes a data file idles the worker for up to 60 s.
-
-**Open** (`tests/known_bugs/test_software.py`). A new data file that resembles no other is missed, as is an overwrite of data that keeps the size and modification time.
-A temporary hard link to a file of code still discards attempts, since it looks like an upgrade that `cp -p` reverted.
 
 ## Two inotify instances for each worker process
 
@@ -41,9 +38,28 @@ An independent tester (a model) of the fixes above found these on real clusters.
 
 **Cost.** Jobs that add files like a library's executable data now refuse the release too, unless `unchecked_inputs` lists the directory.
 
+## The remaining cases
+
+These were known issues. No tester has checked the fixes.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| An overwrite with equal size and modification time was missed (a regression of the fix for hard links) | It leaves the same metadata as a link | The file is hashed once for each new ctime, and compared with the load's hash | `test_overwrite_with_equal_size_and_times_is_a_change` |
+| A data directory that appeared during a load was missed | Only files were compared with the load's start | It is new if it has an uncovered data file, and that file was written or the directory renamed since | `test_data_directory_that_is_added_during_the_measurement_is_new` and the next |
+| A new `tmpl_2026_01.txt` was missed | Any 8 characters after `tmp` meant `tempfile` | A word must end after them | `test_new_template_is_distinguished_from_a_temporary_file` |
+| Two threads could each create an inotify dispatcher (a lead from reading) | `functools.cache` has no lock | The import creates it | `test_concurrent_threads_share_one_inotify_dispatcher` |
+
+**Cost.** While jobs hard-link a data file, each check reads it, which delays completions. When an installer links a library into another environment, one check reads all its files.
+
 **Open** (`tests/known_bugs/test_software.py`).
 
-- A hard link to a data file still discards attempts if the file is executable, or if its directory changes too (a regression since 9b0c7c3).
-  The tester suggested ignoring a data file with equal inode, size, modification time and mode. That would miss a table that is swapped by a rename and restored, which mixes results.
-- A data directory that appears during a load is missed, since a directory's timestamps do not say when it was created.
-- A name with 8 or more word characters after `tmp`, such as `tmpl_2026_01.txt`, is still taken for a temporary file. Matching only the word `tmp` would refuse releases for a job's `tmpfile.txt`.
+- A temporary hard link to code or an executable file discards attempts. Comparing their contents too fixed that, but failed `test_reverted_upgrade_is_a_change`:
+  a link and an overwrite that `cp -p` reverted leave equal contents and metadata, and inotify misses other machines. Discarding cannot mix a release, so it stays.
+  For the same reason, such a reverted overwrite of data, or of a file with several links, is missed.
+- A hard link to a data file discards attempts if its directory changes too (a regression since 9b0c7c3).
+  Comparing only contents would miss a table that is swapped by a rename and restored, which mixes results.
+- A new data file that resembles no other is missed. Counting every suffix failed two tests of correct use, in which a job writes a JSON file or reads a WAL database.
+  Only the library knows whether a new file is an input.
+- `tmpl_galaxy.txt` is missed, because `tempfile` can generate exactly that name. One in about 120 of its names starts with the word `tmpl`, so counting those would refuse releases.
+- Without inotify, readers of a WAL database in a directory of `files` discard every attempt. Attributing each change of that directory to readers fixed it,
+  but failed `test_sqlite_reader_is_no_change_and_hides_none`: a file that existed briefly was missed, which mixes results. Both leave the same timestamps.

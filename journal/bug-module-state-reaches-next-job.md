@@ -43,6 +43,14 @@ The time for each job is about the same. Pickling in a fork would have prevented
 Looking for long strings makes a comparison 30 to 60% slower (202 µs instead of 153 µs with 30 globals).
 A module above the instance limit pays for a new child and a partial comparison: 0.24 s for each job on a loaded machine, where a new child alone took 0.16 s. It also repeats the imports in its function's body.
 
+**Three leads** from a tester (a model) of those corrections.
+
+- A job could write through the mutable parent of an immutable Arrow slice unnoticed. The outermost mutable ancestor is now hashed (`test_change_is_detected`).
+  The cost is that a table that is read from an Arrow file into memory counts towards the 256 MiB, as one from Parquet does.
+- The `KDTree` test failed with scipy 1.18.1, whose `data` is read-only. The comparison was correct, and the test now writes by address. The file passes on Python 3.13 with that version.
+- The tester's script for 50,000 NumPy scalars still fails. That is no bug: it expects several jobs in one process at under 0.2 s each, and such a module now gets a new child for each job.
+  On an overloaded machine, its partial comparison took 0.06 s of CPU time. After an import of 1.2 s, which raises the limit, a whole one took 0.66 s, still less than a new child.
+
 **Rejected.**
 
 - A new child for every job: 40 empty jobs took 8.0 s instead of 3.2 s, and 83 s instead of 6.4 s with a lazy import of `astropy.wcs`.

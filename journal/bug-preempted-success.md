@@ -51,3 +51,10 @@ It now has the original's name and parameters (`test_signal_function_keeps_its_p
 Each function's process group now has an idle process that blocks all signals, and `/proc` shows whether SIGTERM is pending there
 (`test_group_signal_counts_although_python_does_not_handle_it`). It costs two forks for each child, and a function that ignores SIGTERM to send it to its own group now fails like `kill 0`.
 The wrapper stays, because that process misses a signal to the function's pid. If such a signal meets `SIG_IGN` or a compiled handler, it is as invisible as one that reaches only a subprocess.
+
+**Failed attempts: recording an ignored signal.** The kernel discards it on delivery. Both ways to keep it broke correct jobs in a prototype (`tests/known_bugs/test_pipelines.py` has the case):
+
+- With a recording handler instead of `SIG_IGN`, subprocesses no longer inherit the disposition, and SIGTERM killed one that should survive it.
+- With the signal blocked as well, so that it stays pending, subprocesses inherit the mask, and `terminate()` no longer reached one that has its own handler.
+
+A compiled handler replaces any of ours without a call that Python can wrap.
