@@ -201,6 +201,12 @@ def test_digest_covers_a_file_in_shared_memory(installation):
     [
         ("BAND_PASS", ("narrowband", "wideband"), True),
         ("FIT_PASS", ("first", "final"), True),
+        ("FIT_PASS", ("preliminary", "definitive"), True),
+        ("MODEL_SIGNATURE", ("0123456789abcdef0", "0123456789abcdef1"), True),
+        ("RUN_TOKEN", ("dr1", "dr2"), True),
+        ("FLAT_URL", ("https://survey:horse@archive/v1", "https://survey:horse@archive/v2"), True),
+        ("FLAT_URL", ("https://survey:horse@archive/v1", "https://survey:staple@archive/v1"), False),
+        ("ARCHIVE_TOKEN", ("0123456789abcdef0", "0123456789abcdef1"), False),
         ("CLIP_SIG", ("3.0,3.0,2", "5.0,3.0,2"), True),
         ("LSB_THRESHOLD", ("26.5", "28"), True),
         ("LSB_JOBID", ("1", "2"), False),
@@ -216,7 +222,25 @@ def test_digest_covers_a_setting_that_resembles_an_omitted_variable(
     for value in values:
         monkeypatch.setenv(name, value)
         digests.add(installation.measure_stage(FUNCTION).digest)
-    assert len(digests) == 1 + is_covered
+    assert len(digests - {""}) == 1 + is_covered
+
+
+def test_ambiguous_variable_counts_by_a_password_hash_unless_it_is_unchecked(
+    installation, monkeypatch, caplog
+):
+    caplog.set_level("INFO")
+    installation.write_files(build_stage_file("os.environ['ARCHIVE_PASS']"))
+    unchecked_stage = FUNCTION | {"unchecked_inputs": ["env.ARCHIVE_PASS"]}
+    unset_digest = installation.measure_stage(FUNCTION).digest
+    monkeypatch.setenv("ARCHIVE_PASS", "correct-horse")
+    assert installation.measure_stage(unchecked_stage).digest == unset_digest
+    digest = installation.measure_stage(FUNCTION).digest
+    assert installation.measure_stage(FUNCTION).digest == digest not in (unset_digest, "")
+    assert '"env.ARCHIVE_PASS" in unchecked_inputs' in caplog.text and "horse" not in caplog.text
+    monkeypatch.setattr("skyledger.pipeline.environment.variables._hash_password", lambda *_: "constant")
+    digest = installation.measure_stage(FUNCTION).digest
+    monkeypatch.setenv("ARCHIVE_PASS", "battery-staple")
+    assert installation.measure_stage(FUNCTION).digest == digest
 
 
 @pytest.mark.parametrize(

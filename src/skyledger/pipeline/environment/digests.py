@@ -24,7 +24,7 @@ from skyledger.pipeline.environment.mounts import MountTimeoutError
 from skyledger.pipeline.environment.new_data import iterate_data_searches
 from skyledger.pipeline.environment.programs import is_data_file
 from skyledger.pipeline.environment.searches import DirectorySearch, SearchMonitor
-from skyledger.pipeline.environment.variables import select_variables
+from skyledger.pipeline.environment.variables import hash_ambiguous_variables, select_variables
 from skyledger.specs.pipeline import (
     CHANGED_ENVIRONMENT,
     CONTAINER_DIGEST,
@@ -238,11 +238,19 @@ def _describe_data(
     try:
         data_finder = DataFinder(spec, stage_name, directory)
         names = finder.variable_names | data_finder.variable_names
-        variables = select_variables({name for name in names if f"env.{name}" not in unchecked_inputs})
+        names = {name for name in names if f"env.{name}" not in unchecked_inputs}
+        variables, password_hashes = select_variables(names), hash_ambiguous_variables(names)
         data_files = data_finder.describe_files(variables, finder.list_paths())
     except _INSPECTION_ERRORS as error:
         logger.warning("no %s result is reusable: %s", stage_name, error)
         return None, []
+    for name in password_hashes:
+        logger.warning(
+            "the %s stage's environment digest includes a password hash of %s, so a change reruns the stage; "
+            'if it is a credential, list "env.%s" in unchecked_inputs',
+            *(stage_name, name, name),
+        )
+    variables |= password_hashes  # This also replaces the plain value of a URL with a password.
     labels = chain((f"${name}={value}" for name, value in variables.items()), *data_files.values())
     return list(labels), [*variables, *data_files]
 

@@ -1,9 +1,12 @@
 """Selects the environment variables whose values may affect a stage's results."""
 
+import functools
+import hashlib
+import os
 import re
 from collections.abc import Collection
 
-from skyledger.config.credentials import find_named_credential, is_secret_variable
+from skyledger.config.credentials import find_credential, find_named_credential, is_secret_variable
 from skyledger.pipeline.environment.programs import read_job_variables
 
 _UPPERCASE_NAME = re.compile(r"\b[A-Z][A-Z0-9_]+\b")
@@ -25,6 +28,13 @@ _ORDINARY_SETTING = re.compile(
     r"|\w+_(?:PASS|SIG|SIGNATURE)=(?:.{0,6}|[-+\d.]*[., ][-+\d., e]*)",
     re.IGNORECASE,
 )
+_SERVICE_PASSWORD_NAME = re.compile(
+    r"(?:\w+_)?(?:SMTP|IMAP|E?MAIL|S?FTP|HTTPS?|PROXY|LDAP|\w*SQL|PG|POSTGRES|REDIS|DATABASE|LOGIN|ADMIN)"
+    r"_(?:PASS|PWD|AUTH)",
+    re.IGNORECASE,
+)
+_URL_PASSWORD = re.compile(r"(://[^\s/?#@:]*):[^\s/?#@]*@")
+MIN_TOKEN_LENGTH = 16  # A shorter value of a `*_TOKEN` may be a label, since services issue longer ones.
 _SEARCH_PATH_NAMES = ("PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "MANPATH")
 # Libraries such as click and numba read these from a login, but a stage may use the name for a setting.
 _LOGIN_NAME = re.compile(
@@ -62,6 +72,29 @@ def select_variables(names: Collection[str]) -> dict[str, str]:
         for name, value in read_job_variables().items()
         if name in names and not (_IGNORED_NAME.fullmatch(name) or _is_credential(name, value))
     }
+
+
+def hash_ambiguous_variables(names: Collection[str]) -> dict[str, str]:
+    """Return a password hash of each value that may be, or may contain, both a credential and a setting."""
+    return {
+        name: _hash_password(name, _URL_PASSWORD.sub(r"\1@", value))
+        for name, value in read_job_variables().items()
+        if name in names and not _IGNORED_NAME.fullmatch(name)
+        if (_is_credential(name, value) or find_credential(value)) and not _has_credential_name(name, value)
+    }
+
+
+@functools.lru_cache
+def _hash_password(name: str, value: str) -> str:
+    """Releases publish the digest, so each guess of `value` must be expensive: 16 MiB, ten times over."""
+    salt = os.fsencode(f"skyledger environment {name}")
+    return hashlib.scrypt(os.fsencode(value), salt=salt, n=1 << 14, r=8, p=10).hex()
+
+
+def _has_credential_name(name: str, value: str) -> bool:
+    if name.upper().endswith("TOKEN") and len(value) < MIN_TOKEN_LENGTH:
+        return False
+    return bool(_SERVICE_PASSWORD_NAME.fullmatch(name) or find_named_credential(name, "value"))
 
 
 def _is_credential(name: str, value: str) -> bool:
