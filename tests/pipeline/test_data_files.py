@@ -282,6 +282,10 @@ def test_digest_covers_a_path_relative_to_the_code(installation, source, name):
         'SCRIPT=$(readlink -f "$0")\nHERE=$(dirname "$SCRIPT")\nFLATS="$HERE/data"',
         'echo "usage: $0" && HERE=$(echo "$0" | sed s,.wrapper.sh,,); tool "$HERE/data/$BAND.txt"',
         'echo "$(dirname "$0")/data/$BAND.txt" > list; tool list',
+        'printf -v SELF %s "$0"\ntool "${SELF%/*}/data/$BAND.txt"',
+        'printf -v SELF %s "$0"; tool --flats "$(dirname "$SELF")/data"',
+        'read -r SELF <<< "$0"; tool --flats "${SELF%/*}/data"',
+        'get_path() { echo "$0"; }; tool "$(dirname "$(get_path)")/data/$BAND.txt"',
         'run() { BASE=$HERE; tool "$BASE/data"; }\nHERE=$(dirname "$0"); run',
     ],
 )
@@ -303,6 +307,68 @@ def test_digest_covers_a_directory_in_a_shell_scripts_parent(installation, sourc
     installation.write_files(build_wrapper_file(f'{source}\ntool "$TOP/data/$BAND.txt"'))
     installation.write_files({"data/g.txt": "1"})
     installation.check_coverage(WRAPPER, "data/g.txt")
+
+
+@pytest.mark.parametrize(
+    ("stage", "source"),
+    [
+        (FUNCTION, "from locations import BASE\nBASE / f'{band}.fits'"),
+        (FUNCTION, "import locations\nTOP = locations.BASE\nTOP.joinpath(band + '.fits')"),
+        (FUNCTION, "os.path.join(os.path.dirname(__file__), '%s.fits' % band)"),
+        (FUNCTION, "f'{Path(__file__).resolve().parent}/{band}.fits'"),
+        (FUNCTION, "Path(__file__).with_name('{}.fits'.format(band))"),
+        (FUNCTION, "(Path(__file__).parents[0] / band).with_suffix('.fits')"),
+        (FUNCTION, "Path(__file__).parent / f'{job.row[column]}.fits'"),
+        (FUNCTION, "Path(__file__).parent.glob('*.fits')"),
+        (FUNCTION, "def read(name):\n Path(__file__).parent / name\nread(f'{band}.fits')"),
+        (WRAPPER, 'tool "$(dirname "$0")/$1.fits"'),
+        (WRAPPER, 'HERE=${0%/*}; tool --flat="$HERE"/"${BAND}".fits'),
+        (WRAPPER, 'HERE=${0%/*}; NAME="$(cat band).fits"; tool "$HERE/$NAME"'),
+    ],
+)
+def test_digest_covers_a_computed_name_beside_the_code(installation, stage, source):
+    build_file = build_stage_file if stage is FUNCTION else build_wrapper_file
+    files = {"pipeline/g.fits": "1", "pipeline/locations.py": "BASE = Path(__file__).parent"}
+    installation.write_files(build_file(source) | files)
+    digest = installation.check_coverage(stage, "pipeline/g.fits").digest
+    installation.write_files(files | dict.fromkeys(["pipeline/notes.txt", "pipeline/data/1.fits"], "1"))
+    assert installation.measure_stage(stage).digest == digest
+
+
+def test_digest_of_computed_names_is_independent_of_the_location(tmp_path, monkeypatch):
+    digests = set()
+    for site in ("lyra", "northmoor"):
+        with monkeypatch.context() as context:
+            installation = Installation(tmp_path / site, context)
+            installation.write_files(build_stage_file("Path(__file__).parent / band / 'flat.fits'"))
+            installation.write_files({"pipeline/g/flat.fits": "1"})
+            digests.add(installation.check_coverage(FUNCTION, "pipeline/g/flat.fits").digest)
+    assert len(digests) == 1
+
+
+def test_computed_name_omits_campaign_files_and_unchecked_files(installation):
+    installation.write_files(build_stage_file("Path(__file__).parent / f'{band}.toml'"))
+    installation.write_files({"pipeline/g.toml": "gain = 1"})
+    stage = FUNCTION | {"unchecked_inputs": ["{pipeline}/cluster.toml"]}
+    digest = installation.measure_stage(stage).digest
+    installation.write_files({"pipeline/dr2.toml": "[pipeline.image]", "pipeline/cluster.toml": "[sites]"})
+    assert installation.check_coverage(stage, "pipeline/g.toml").digest == digest
+
+
+@pytest.mark.parametrize(
+    ("stage", "source"),
+    [
+        (FUNCTION, "BASE = Path(__file__).parent\nBASE / 'gain.txt', job.directory / f'{name}.csv'"),
+        (FUNCTION, "Path(__file__).parent / job.parameters['settings'], f'{name}.csv'"),
+        (FUNCTION, "FLATS = Path(__file__).parent / 'flats'\nFLATS / f'{name}.csv'"),
+        (WRAPPER, 'HERE=$(dirname "$0"); tool "$HERE/gain.txt" > "$WORK/$1.csv"  # Not $HERE/$1.csv'),
+    ],
+)
+def test_digest_omits_a_name_that_is_computed_in_another_directory(installation, stage, source):
+    installation.write_files((build_stage_file if stage is FUNCTION else build_wrapper_file)(source))
+    digest = installation.measure_stage(stage).digest
+    installation.write_files({"pipeline/exposures.csv": "1"})
+    assert installation.measure_stage(stage).digest == digest != ""
 
 
 def test_digest_omits_unnamed_files_beside_the_code(installation):

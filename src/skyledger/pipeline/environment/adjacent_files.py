@@ -8,21 +8,24 @@ from functools import partial
 from itertools import groupby
 from pathlib import Path
 
+from skyledger.pipeline.environment.computed_names import list_shell_patterns
 from skyledger.pipeline.environment.references import References
-from skyledger.pipeline.generated_scripts import SHELL_TOKEN
+from skyledger.pipeline.generated_scripts import SHELL_TOKEN, remove_comments
 
 MAX_JOINED_DIRECTORIES = 3
 _SCRIPT_PATH = r"(?:\$\{?0|BASH_SOURCE)"
 _ASSIGNMENT = re.compile(r"\b(\w+)=(?=([^\n;=]{0,512}))")
+_BUILTIN_ASSIGNMENT = re.compile(r"\bprintf +-v +(\w+) |\bread +(?:-r +)?(\w+) *<<<")
 # A variable that a name follows, as in `$HERE/flats`, yields a subdirectory.
 _ROOT_VARIABLE = re.compile(r"""\$\{?(\w+)\b(?!\}?"?/(?:\.\./)*[\w$])""")
 _PARENT_STEP = re.compile(r"\bdirname\b|%/\*|/\.\.(?![.\w])")
 _AWK_PROGRAM = re.compile(r"'[^'{]*\{[^']*'")  # Its `$0` is a line.
 _CONSTANT = re.compile(rb"""^(\w+)(?:: *\w+)? *= *(?:Path\()?["']([\w./+@ -]+)["']""", re.MULTILINE)
 _WORKING_DIRECTORY_CALLS = ("cwd", "getcwd", "gettempdir", "mkdtemp", "TemporaryDirectory")
-# Its `$0` only names the script. A message that is captured, piped or resolved may yield a directory.
+# Its `$0` only names the script. An output that is assigned, captured, piped or resolved, or that is only
+# the path, may yield a directory.
 _MESSAGE = re.compile(
-    r"(?:\b[Uu]sage:|(?<![(`])(?<![(`] )\b(?:echo|printf) )"
+    r"""(?:\b[Uu]sage:|(?<![(`])(?<![(`] )\b(?:echo|printf) (?!-v|"?\$\{?0\}?"? *(?:$|[;>])))"""
     r"(?:(?!dirname|readlink|realpath|%/|&&)[^\n;|]){0,512}(?=$|;|&&|\|\|)",
     re.MULTILINE,
 )
@@ -48,8 +51,10 @@ def find_adjacent_paths(
     # As in f"{root}/flats/flat-{band}.fits".
     joined_paths |= {word.rstrip("/") for word in words if word.endswith("/")}
     joined_paths |= {f"{word}*" for word in words if "/" in word and word.endswith(("-", "_"))}
+    patterns = set[str]().union(*(found.name_patterns for _, found in sources))
     for root in roots:
         names |= {path: path.name for path in _iterate_named_files(root, words)}
+        names |= {Path(os.path.normpath(root / pattern)): pattern for pattern in patterns}
         for text in joined_paths:
             path = Path(os.path.normpath(root / text.lstrip("/")))
             exists = os.path.isdir(path.parent) if text.endswith("*") else os.path.exists(path)
@@ -77,11 +82,20 @@ def uses_script_path(text: str) -> bool:
 
 def list_script_paths(text: str) -> set[str]:
     """Return the paths that follow a shell script's directory, as in `$(dirname "$0")/flats`."""
+    return set(re.findall(rf"""(?:{_build_root_pattern(text)})"?/([\w./+@-]+)""", text))
+
+
+def list_script_patterns(text: str) -> set[str]:
+    """Return glob patterns for the names that follow a shell script's directory, as in `$HERE/$1.fits`."""
+    return list_shell_patterns(text := remove_comments(text), _build_root_pattern(text))
+
+
+def _build_root_pattern(text: str) -> str:
     roots = [
         rf"{_SCRIPT_PATH}(?:%/\*)?[^\n/;]{{0,256}}?[)}}]",
-        *(rf"\$\{{?{name}\}}?" for name in _find_location_variables(text)),
+        *(rf"""\$\{{?{name}(?:%/\*)?\}}?(?:"?\))*""" for name in _find_location_variables(text)),
     ]
-    return set(re.findall(rf"""(?:{"|".join(roots)})"?/([\w./+@-]+)""", text))
+    return "|".join(roots)
 
 
 def count_script_ancestors(text: str) -> int:
@@ -92,7 +106,7 @@ def count_script_ancestors(text: str) -> int:
 def _find_location_variables(text: str) -> dict[str, int]:
     """Return the variables that derive from the script's path, each with the levels that it ascends."""
     levels: dict[str, int] = {}
-    assignments = _ASSIGNMENT.findall(text)
+    assignments = _ASSIGNMENT.findall(_BUILTIN_ASSIGNMENT.sub(r"\1\2=", text))
     for is_repeat in (False, True):  # A function may use a variable that a later line assigns.
         for name, value in assignments:
             starts = [levels[item] for item in _ROOT_VARIABLE.findall(value) if item in levels]

@@ -21,8 +21,14 @@ from skyledger.pipeline.environment.adjacent_files import (
     find_adjacent_paths,
     list_joined_paths,
     list_script_paths,
+    list_script_patterns,
     read_constants,
     uses_script_path,
+)
+from skyledger.pipeline.environment.computed_names import (
+    is_campaign_file,
+    list_python_patterns,
+    read_location_names,
 )
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
@@ -49,6 +55,7 @@ _PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w.
 _PATH_PREFIX = re.compile(r"(?:^-\w|[@=,:]|file://)(?=~?/[^/])")
 _PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
 _PARENT_ACCESS = re.compile(r"\.parent\b|\bdirname\b|\.parents\[(\d)")
+_PATTERN_COMPONENTS = re.compile(r"/[^/*]*\*.+")  # From the first with an asterisk that text follows.
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
 
 
@@ -69,9 +76,10 @@ class DataFinder:
         modules = [path for path in find_code_files(spec, directory).values() if path.suffix == ".py"]
         self._code_paths = set(map(os.path.realpath, stage_paths + modules))
         constants = read_constants(sorted(path for path in stage_paths if path.suffix == ".py"))
-        self._sources = [(path.parent, _parse_file(path, constants)) for path in stage_paths]
+        location_names = read_location_names(path for path in stage_paths if path.suffix == ".py")
+        self._sources = [(path.parent, _parse_file(path, constants, location_names)) for path in stage_paths]
         self._selectable_sources = [
-            (path.parent, _parse_file(path, constants))
+            (path.parent, _parse_file(path, constants, location_names))
             for path in list_selectable_scripts(self._stage, directory)
         ]
         values = {f"parameters.{name}": value for name, value in parameters.items()}
@@ -126,8 +134,9 @@ class DataFinder:
     ) -> list[str]:
         paths = list(islice(_iterate_files(root), MAX_DATA_FILES + 1))
         if len(paths) <= MAX_DATA_FILES:
+            prefix = _PATTERN_COMPONENTS.sub("", str(root))
             return [
-                f"{name}{str(path).removeprefix(str(root))} {_describe_file(path)}"
+                f"{name}{str(path).removeprefix(prefix)} {_describe_file(path)}"
                 for path in paths
                 if str(path) not in software_paths and self._is_undeclared_input(path, root)
             ]
@@ -163,6 +172,7 @@ class DataFinder:
             or os.path.realpath(path) in self._code_paths
             or is_declared
             or self._is_credential(path)
+            or (root.name.endswith("*.toml") and is_campaign_file(path))
         )
 
     def _is_credential(self, path: Path) -> bool:
@@ -193,20 +203,25 @@ def _find_credential_paths(settings: Mapping[str, object]) -> set[Path]:
     return paths
 
 
-def _parse_file(path: Path, constants: dict[str, str]) -> References:
+def _parse_file(path: Path, constants: dict[str, str], location_names: set[str]) -> References:
     if path.suffix != ".py" and path.stat().st_size > MAX_SETTINGS_BYTES:
         return References()
     if "\0" in (text := path.read_text(errors="replace")):
         return References()
-    return (
-        _parse_text(text, path, constants | read_constants([path]))
-        if path.suffix == ".py"
-        else _parse_text(text)
+    if path.suffix != ".py":
+        return _parse_text(text)
+    constants, location_names = (
+        constants | read_constants([path]),
+        location_names | read_location_names([path]),
     )
+    return _parse_text(text, path, constants, location_names)
 
 
 def _parse_text(
-    text: str, python_path: Path | None = None, constants: dict[str, str] | None = None
+    text: str,
+    python_path: Path | None = None,
+    constants: dict[str, str] | None = None,
+    location_names: Collection[str] = (),
 ) -> References:
     """Only the paths that `text` states in full stay absolute, so that "$ROOT/data" is not /data."""
     found = (
@@ -218,9 +233,11 @@ def _parse_text(
     found.words = {word if word in absolute_paths else word.lstrip("~/") for word in words}
     nodes = parse_nodes(python_path.read_bytes()) if python_path else ()
     found.joined_paths = list_joined_paths(nodes, constants or {})
+    found.name_patterns = list_python_patterns(nodes, constants or {}, location_names)
     found.ancestor_count = max(map(_count_ancestors, text.splitlines()), default=0)
     if not python_path and uses_script_path(text):
         found.uses_own_path, found.joined_paths = True, list_script_paths(text)
+        found.name_patterns = list_script_patterns(text)
         found.ancestor_count = max(found.ancestor_count, count_script_ancestors(text))
     for node in nodes:
         match node:  # A word ends at a character such as "=", but the path in a string constant does not.
@@ -260,7 +277,7 @@ def _resolve_paths(texts: Iterable[str]) -> Iterator[Path]:
 
 
 def _iterate_files(root: Path) -> Iterator[Path]:
-    pattern = glob.escape(str(root).rstrip("*")) + ("*" if root.name.endswith("*") else "")
+    pattern = "*".join(map(glob.escape, str(root).split("*")))
     for path in glob.iglob(pattern):
         yield from list_files(Path(path))
 

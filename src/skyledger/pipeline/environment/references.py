@@ -64,6 +64,7 @@ class References:
     uses_own_path: bool = False
     ancestor_count: int = 0  # The code may ascend this many levels from its own directory.
     joined_paths: set[str] = field(default_factory=set)  # Each may follow a computed directory.
+    name_patterns: set[str] = field(default_factory=set)  # Globs in the code's own directory.
     launcher: re.Match[str] | None = None
 
 

@@ -1,0 +1,109 @@
+"""Derives glob patterns for the names that code computes beside itself, as in `ROOT / f"{band}.fits"`."""
+
+import ast
+import re
+from collections.abc import Collection, Iterable, Mapping
+from pathlib import Path
+
+_LOCATION = "\0"  # Stands for the code's directory, or one of its parents.
+_ASSIGNMENT = re.compile(r"^[ \t]*(?:\w+\.)?(\w+)(?::[\w .]+)? *= *([^#\n]+)", re.MULTILINE)
+_NAME_LITERAL = re.compile(r"""["'][^"']*\w[^"']*["']""")
+_PLACEHOLDER = re.compile(r"\{[^{}]*\}|%(?:\(\w+\))?[\d.]*[sdf]")
+_SHELL_WORD = re.compile(r"""(?:\$\([^()]*\)|[^\s;&|<>()=,])+""")
+_SHELL_EXPANSION = re.compile(r"\$\([^()]*\)|\$\{[^{}]*\}|\$\w+")
+_COMPUTED_PATH = re.compile(rf"{_LOCATION}/((?:\.\./)*\*[\w*./+@-]*)")
+_COMPUTED_FILE_NAME = re.compile(r"[\w*.+@-]*\*[\w*.+@-]*\.[A-Za-z]\w*")
+_CAMPAIGN_TABLE = re.compile(rb"^\[pipeline[.\]]", re.MULTILINE)
+MAX_CAMPAIGN_BYTES = 1 << 20
+
+
+def read_location_names(paths: Iterable[Path]) -> set[str]:
+    """Return the variables of the modules at `paths` that may hold their directory, or a parent of it."""
+    assignments = [
+        (name, set(re.findall(r"\w+", value)))
+        for path in paths
+        for name, value in _ASSIGNMENT.findall(path.read_text(errors="replace"))
+        if not _NAME_LITERAL.search(value)  # Such a value is a path in the directory.
+    ]
+    names = {"__file__"}
+    while new_names := {name for name, words in assignments if words & names} - names:
+        names |= new_names
+    return names
+
+
+def list_python_patterns(
+    nodes: Collection[ast.AST], constants: Mapping[str, str], location_names: Collection[str]
+) -> set[str]:
+    if not any(_get_name(node) in location_names for node in nodes):
+        return set()
+    values = {name: value for name, value in constants.items() if name.isupper()}  # Others may be shadowed.
+    values |= dict.fromkeys(location_names, _LOCATION)
+    expressions = (node for node in nodes if isinstance(node, ast.BinOp | ast.Call | ast.JoinedStr))
+    return _select_patterns(_build_template(node, values) for node in expressions)
+
+
+def list_shell_patterns(text: str, root_pattern: str) -> set[str]:
+    """`root_pattern` is a regular expression for the script's directory."""
+    words = _SHELL_WORD.findall(re.sub("""["']""", "", re.sub(rf'(?:{root_pattern})"?(?=/)', " \0", text)))
+    return _select_patterns(_SHELL_EXPANSION.sub("*", word) for word in words)
+
+
+def is_campaign_file(path: Path) -> bool:
+    """Each successor adds or edits one, and no job reads it."""
+    if path.suffix != ".toml":
+        return False
+    with path.open("rb") as file:
+        return bool(_CAMPAIGN_TABLE.search(file.read(MAX_CAMPAIGN_BYTES)))
+
+
+def _select_patterns(templates: Iterable[str]) -> set[str]:
+    """A name without any literal text may be any file name that the same code formats."""
+    templates = {template[:1] + template[1:].replace(_LOCATION, "*") for template in templates}
+    paths = {match[1].rstrip("/") for match in map(_COMPUTED_PATH.fullmatch, templates) if match}
+    patterns = {path for path in paths if re.search("[A-Za-z]", path)}
+    if "*" in paths:
+        patterns.update(filter(_COMPUTED_FILE_NAME.fullmatch, templates))
+    return {re.sub(r"\*+", "*", pattern) for pattern in patterns}
+
+
+def _get_name(node: ast.AST) -> str | None:
+    match node:
+        case ast.Name(name) | ast.Attribute(attr=name):
+            return name
+    return None
+
+
+def _build_template(node: ast.expr, values: Mapping[str, str]) -> str:
+    """Return the path that `node` evaluates to, with an asterisk for each unknown part."""
+
+    def join_parts(parts: Iterable[ast.expr], separator: str) -> str:
+        return separator.join(_build_template(part, values) for part in parts)
+
+    match node:
+        case ast.Constant(str(text)):
+            return _PLACEHOLDER.sub("*", text)
+        case ast.JoinedStr(parts):
+            return join_parts(parts, "")
+        case ast.BinOp(left, ast.Div() | ast.Add() as operator, right):
+            return join_parts([left, right], "/" if isinstance(operator, ast.Div) else "")
+        case ast.Call(ast.Attribute(root, "joinpath" | "with_name" | "glob"), arguments):
+            return join_parts([root, *arguments], "/")
+        case ast.Call(ast.Attribute(root, "with_suffix"), [suffix]):
+            return join_parts([root, suffix], "")
+        case ast.Call(function, [_, *_] as arguments) if _get_name(function) in ("join", "Path"):
+            return join_parts(arguments, "/")
+        case ast.Call(function, [value]) if _get_name(function) in ("str", "dirname", "abspath", "realpath"):
+            return _build_template(value, values)
+        case (
+            ast.FormattedValue(value)
+            | ast.BinOp(value, ast.Mod())
+            | ast.Attribute(value, "parent")
+            | ast.Subscript(ast.Attribute(value, "parents"))
+            | ast.Call(ast.Attribute(value, "format" | "resolve" | "absolute"))
+        ):
+            return _build_template(value, values)
+        case ast.Subscript():
+            return (
+                "**"  # Unlike one asterisk, this is no formatted name. Parameters and rows count elsewhere.
+            )
+    return values.get(_get_name(node) or "", "*")
