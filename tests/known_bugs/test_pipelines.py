@@ -27,7 +27,7 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(instal
     [
         'run-steps --list "$STEP_LIST"',
         'sh "$(readlink -f "$STEP_LINK")"',
-        'cat "$(cat "$STEP_LIST")" > step; sh step',
+        'tr -d "\\r" < "$(cat "$STEP_LIST")" > step; sh step',
     ],
 )
 def test_outdated_script_is_refused_however_data_selects_it(tmp_path, source):

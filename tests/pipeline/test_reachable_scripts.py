@@ -4,6 +4,7 @@ import os
 import shutil
 import sys
 import time
+import venv
 
 import pytest
 from msgspec.structs import replace
@@ -82,6 +83,13 @@ def list_differences(spec, earlier):
         ('"$SHELL" "$(cat x)"; "$PYTHON_BIN" "$(cat y)"', SHELL | PYTHON),
         ('awk -v gain=2 -f "$(cat x)" table', AWK),
         ('step=$(cat x); cp "$step" x.sh; sh ./x.sh', SHELL),
+        ('cat "$(cat "$STEP_LIST")" > step; sh step', SHELL),
+        ('step=$(cat x); sed s/GAIN/2/ "$step" > "$WORK/x.py" 2>> log; python3 "$WORK/x.py"', PYTHON),
+        (
+            'sed "s/GAIN/$(cat x)/" /opt/fit.sh > x.sh; sh x.sh; cat $(cat list) > all; sh /opt/a all',
+            set(),
+        ),
+        ("gain=$(cat x)\ncat > x.sh <<EOF\nfit $gain\nEOF\nsh x.sh", set()),
         ('ln -s "$(cat x)" x.py; python3 x.py', PYTHON),
         ('cp "$(cat x)" "$WORK/x.sh"; sh "$WORK/x.sh"', SHELL),
         ('python3 -W ignore /opt/fit.py "$(cat x)"; cat y | python3 -m fit $(cat x)', set()),
@@ -249,6 +257,7 @@ def test_environment_covers_indirect_software_of_a_selected_script(directory, mo
     [
         'cat "$(dirname "$0")/flats/$1.txt"',
         "cat DIRECTORY/steps/flats/r.txt",
+        'timeout 60 cat "$FLATS/$1.txt" || echo "Ask how to do skyledger submit again"',
         'cat "$FLATS/$1.txt" || echo "Run skyledger submit again"  # skyledger node worker sets FLATS',
     ],
 )
@@ -265,7 +274,16 @@ def test_environment_covers_the_data_of_a_selected_script(directory, monkeypatch
 
 @pytest.mark.parametrize(
     "command",
-    ["exec skyledger node worker", "srun -n1 $VENV/bin/skyledger node worker", "skyledger submit dr1.toml"],
+    [
+        "exec skyledger node worker",
+        "srun -n1 $VENV/bin/skyledger node worker",
+        "skyledger submit dr1.toml",
+        "srun -n 1 \\\n  --cpus-per-task 4 skyledger node worker",
+        'OMP_NUM_THREADS=1 timeout 2h "$VENV/bin/python" -m skyledger node worker',
+        "for host in a b; do ssh $host 'skyledger cluster up'; done",
+        'sbatch --wrap="skyledger node worker"',
+        'if true; then "$SKYLEDGER" node worker; fi',
+    ],
 )
 def test_environment_omits_what_an_operators_script_names(directory, monkeypatch, command):
     (setup := directory.parent / "setup.sh").write_text("#!/bin/bash\nmodule load python\n")
@@ -282,6 +300,17 @@ def test_environment_covers_the_libraries_of_a_selected_script(directory, monkey
     monkeypatch.setenv("PYTHONPATH", str(library.parent))
     (directory / "steps/flat.sh").write_text(f"{sys.executable} $HERE/steps/bias.py")
     (directory / "steps/bias.py").write_text("import gain_library")
+    spec, digests = pin_stage(directory, READER), set()
+    for text in ("GAIN = 1", "GAIN = 22"):
+        library.write_text(text)
+        digests.add(measure_environments(spec, directory)[0].software_digest)
+    assert len(digests - {""}) == 2
+
+
+def test_environment_covers_the_python_that_a_selected_script_puts_on_its_path(directory):
+    venv.create(prefix := directory.parent / "env", symlinks=True)
+    library = next(prefix.glob("lib/*/site-packages")) / "gain_library.py"
+    (directory / "steps/flat.sh").write_text(f"export PATH={prefix}/bin:$PATH\npython -m gain_library")
     spec, digests = pin_stage(directory, READER), set()
     for text in ("GAIN = 1", "GAIN = 22"):
         library.write_text(text)

@@ -222,6 +222,7 @@ def _split_commands(text: str) -> list[list[str]]:
     commands: list[list[str]] = []
     words: list[str] = []
     reads_input = is_redirection = is_pattern = False
+    operator = output_path = ""
     for token in [*SHELL_TOKEN.findall(text), ";"]:
         if words[:1] == ["case"] and words[2:] == ["in"]:
             words, is_pattern = [], True
@@ -230,18 +231,27 @@ def _split_commands(text: str) -> list[list[str]]:
         elif token[0] in ";|()\n" or token in ("&", "&&"):
             if words:
                 commands.append(words + ["|"] * reads_input)
+            if output_path and words[1:] and words[0] in ("cat", "sed"):  # The output is a copy.
+                commands.append(["cp", words[-1], output_path])
+            output_path = ""
             words, reads_input = [], token == "|" or (reads_input and not words)
             is_pattern = token == ";;"
         elif token.lstrip("&")[0] in "<>":
-            is_redirection = True
+            is_redirection, operator = True, token
             if words and words[-1].isdigit():
                 words.pop()
             reads_input |= token in ("<", "<<<")
         elif is_redirection:
             is_redirection = False
+            if operator in (">", ">>"):
+                output_path = output_path or _unquote_token(token)
         elif not token.startswith("#") and (words or token not in _KEYWORDS):
-            words.append(token[1:-1] if re.fullmatch("'[^']*'", token) else re.sub(r"""["'\\]""", "", token))
+            words.append(_unquote_token(token))
     return commands
+
+
+def _unquote_token(token: str) -> str:
+    return token[1:-1] if re.fullmatch("'[^']*'", token) else re.sub(r"""["'\\]""", "", token)
 
 
 def _find_wrapped_command(program_name: str, arguments: list[str]) -> list[str]:

@@ -191,7 +191,12 @@ class SoftwareFinder:
             if found.executes_files:
                 self._optional_sources.append((None, found))
                 self._library_words |= found.words
-                for program in self._find_programs(found.words, None):
+                programs = self._find_programs(found.words, None)
+                if found.changes_search_path:  # As in `PATH=/opt/env/bin:$PATH python`.
+                    names = filter(_PYTHON_PROGRAM.fullmatch, found.words)
+                    candidates = product(self._list_paths(found.words, None), names)
+                    programs += filter(is_code_file, (root / name for root, name in candidates))
+                for program in programs:
                     if _PYTHON_PROGRAM.fullmatch(program.name):
                         self._add_interpreter(str(program))
 
