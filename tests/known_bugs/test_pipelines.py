@@ -1,8 +1,16 @@
 """Open bugs by which a pipeline's wrong result counts."""
 
 import pytest
+from skyledger.pipeline.environment.digests import measure_environments
 from skyledger.pipeline.versions import CodeMismatchError
-from tests.pipeline.test_reachable_scripts import pin_stage, verify_code
+from tests.pipeline.test_environment import (
+    FUNCTION,
+    WRAPPER,
+    Installation,
+    build_stage_file,
+    build_wrapper_file,
+)
+from tests.pipeline.test_reachable_scripts import READER, pin_stage, verify_code
 from tests.worker.test_isolation import run_jobs
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
@@ -26,7 +34,7 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(instal
     "source",
     [
         'run-steps --list "$STEP_LIST"',
-        'sh "$(readlink -f "$STEP_LINK")"',
+        "sh /site/current-step",  # A symbolic link to flat.sh.
         'tr -d "\\r" < "$(cat "$STEP_LIST")" > step; sh step',
     ],
 )
@@ -37,3 +45,49 @@ def test_outdated_script_is_refused_however_data_selects_it(tmp_path, source):
     (tmp_path / "flat.sh").write_text("echo outdated")
     with pytest.raises(CodeMismatchError):
         verify_code(spec, tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="computed paths are parsed, not watched")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "def read(directory):\n directory / f'{band}.fits'\nread(Path(__file__).parent)",
+        "Path(__file__).parent / Path('selection').read_text()",
+    ],
+)
+def test_digest_covers_a_file_beside_the_code_however_its_path_is_computed(tmp_path, monkeypatch, source):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files(build_stage_file(source) | {"pipeline/g.fits": "1"})
+    installation.check_coverage(FUNCTION, "pipeline/g.fits")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a credential is recognized by its name")
+def test_digest_covers_a_setting_with_the_name_of_a_credential(tmp_path, monkeypatch):
+    installation, digests = Installation(tmp_path, monkeypatch), set()
+    installation.write_files(build_stage_file("os.environ['BLINDING_SECRET']"))
+    for value in ("preliminary", "definitive"):
+        monkeypatch.setenv("BLINDING_SECRET", value)
+        digests.add(installation.measure_stage(FUNCTION).digest)
+    assert len(digests) == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the script is taken for an operator's")
+def test_digest_covers_the_data_of_a_selected_script_that_submits_a_campaign(tmp_path):
+    (directory := tmp_path / "pipeline").mkdir()
+    (directory / "patch.sh").touch()
+    (directory / "flat.sh").write_text(f"cat {(path := tmp_path / 'flat.txt')}\nskyledger submit next.toml")
+    spec, digests = pin_stage(directory, READER), set()
+    for text in ("1", "22"):
+        path.write_text(text)
+        digests.add(measure_environments(spec, directory)[0].digest)
+    assert len(digests) == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a script's working directory is not tracked")
+def test_digest_omits_a_directory_with_the_name_of_a_jobs_own(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    source = 'HERE=$(dirname "$0"); TOP="$HERE/.."; mkdir data; tool "$TOP/gain.txt" > data/$1.txt'
+    installation.write_files(build_wrapper_file(source) | {"data/ledger": "1"})
+    digest = installation.measure_stage(WRAPPER).digest
+    installation.write_files({"data/ledger": "22"})
+    assert installation.measure_stage(WRAPPER).digest == digest

@@ -192,6 +192,20 @@ def test_script_that_a_variable_names_must_be_declared(tmp_path, monkeypatch):
     verify_code(pin_stage(tmp_path, SHELL | {"files": ("lib/nested.sh",)}, source), tmp_path)
 
 
+def test_script_that_a_variable_names_through_a_link_must_be_declared(
+    tmp_path, tmp_path_factory, monkeypatch
+):
+    spec = pin_stage(tmp_path, SHELL, source := 'sh "$STEP"; ls "$PIPELINE"')
+    (site_directory := tmp_path_factory.mktemp("site")).joinpath("pipeline").symlink_to(tmp_path)
+    monkeypatch.setenv("PIPELINE", str(site_directory / "pipeline"))
+    verify_code(spec, tmp_path)
+    (link := site_directory / "current").symlink_to(tmp_path / "lib/nested.sh")
+    monkeypatch.setenv("STEP", str(link))
+    with pytest.raises(CodeMismatchError, match=r"can load .*lib/nested\.sh"):
+        verify_code(spec, tmp_path)
+    verify_code(pin_stage(tmp_path, SHELL | {"files": ("lib/nested.sh",)}, source), tmp_path)
+
+
 def test_script_that_only_a_site_has_is_refused(tmp_path):
     spec = pin_stage(tmp_path, SHELL, ". $HERE/band_$1.sh")
     (tmp_path / "bin/band_g.sh").touch()

@@ -21,6 +21,7 @@ from skyledger.pipeline.command_files import (
     names_whole_directory,
 )
 from skyledger.pipeline.directory_changes import DirectorySnapshot
+from skyledger.pipeline.environment.mounts import MountTimeoutError, read_mount
 from skyledger.pipeline.environment.variables import find_variable_names, select_variables
 from skyledger.pipeline.scripts import ScriptFinder, is_pipeline_script, is_script
 from skyledger.pipeline.wal_databases import (
@@ -269,6 +270,7 @@ def check_site_scripts(spec: PipelineSpec, code: "InstalledCode", directory: Pat
             # `_pin_stages` adds lock files to `spec.files` without following their references.
             paths -= {directory / item.environment for item in spec.stages.values() if item.environment}
             values = _list_variable_values(stage, paths, directory)
+            values += _list_linked_scripts(values, directory)
             names = _list_referenced_scripts(spec, key, paths, directory, values)
             paths.update(
                 directory / name
@@ -287,6 +289,17 @@ def _list_variable_values(stage: StageSpec, paths: set[Path], directory: Path) -
     scripts = (path for path in paths if is_pipeline_script(path, directory))
     texts = [imports.read_source(path).decode(errors="replace") for path in scripts]
     return list(select_variables(find_variable_names("\n".join([*texts, *(stage.command or ())]))).values())
+
+
+def _list_linked_scripts(values: list[str], directory: Path) -> list[str]:
+    """Return the scripts of `directory` that the absolute paths in `values` reach through symbolic links."""
+    links, root = [value for value in values if value.startswith("/")], directory.resolve()
+    try:
+        targets = read_mount("a variable's path", lambda: [Path(os.path.realpath(link)) for link in links])
+    except MountTimeoutError:  # Jobs may not need the mount. The stage then has no environment digest.
+        return []
+    paths = (directory / target.relative_to(root) for target in targets if target.is_relative_to(root))
+    return [str(path) for path in paths if is_pipeline_script(path, directory)]
 
 
 def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
