@@ -99,3 +99,14 @@ Ignoring launchers and directories for every reachable script was rejected, sinc
 That tester also reused stale results when a selected script extended `PATH`, sourced a file without a `#!` line, or had the name of the library that it runs. All three are followed now
 (`test_environment_covers_indirect_software_of_a_selected_script`). And `cp "$flat" .` made the command `.` a name from data, which stopped sites that have their own executable script;
 a target of dots and slashes is now skipped, and more flags of Python and bash are known to take no value (`test_shell_script_reaches_the_scripts_of_the_language_that_it_selects`).
+
+**Eighth round.** Three more of the known gaps are closed:
+
+| Missed | Fix | Test |
+| --- | --- | --- |
+| `cat "$s" > step; sh step`, and the same with `sed` | The output is a copy of the last operand | `test_shell_script_reaches_the_scripts_of_the_language_that_it_selects` |
+| A variable that names a site's symbolic link to an undeclared script | The worker resolves it, and refuses the version | `test_script_that_a_variable_names_through_a_link_must_be_declared` |
+| The libraries of a Python that a selected script puts on `PATH` | That interpreter is inspected too | `test_environment_covers_the_python_that_a_selected_script_puts_on_its_path` |
+
+A hung mount in a command's variable now delays each load by another 20 s. With `find_read_languages` disabled, the sixth round's test in `tests/worker/test_uncovered_code.py` fails, as it should.
+Other filters, a link that code names itself, and selection by a compiled program stay open (`tests/known_bugs/test_pipelines.py`). Further rules for the first two were not tried, and no parser can decide the last.

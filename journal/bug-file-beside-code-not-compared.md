@@ -11,7 +11,7 @@ that other words name. A directory or name prefix that ends a joined path counts
 
 **Tests.** `test_digest_covers_a_path_relative_to_the_code` and the two after it.
 
-**Cost.** Such stages get a new digest. A joined directory with over 10,000 files gives none, as an absolute one does. **Not detected:** a name without a literal directory or prefix, as in `ROOT / f"{band}.fits"`.
+**Cost.** Such stages get a new digest. A joined directory with over 10,000 files gives none, as an absolute one does.
 
 ## Relative paths in a row
 
@@ -37,3 +37,15 @@ The cost is that a change under a path of a script that never runs also reruns t
 
 That tester also lost reuse to the cluster's `data/` through `with TemporaryDirectory()` and the `$0` of a usage message; both are skipped now (`test_digest_omits_a_directory_that_is_joined_to_another_root`).
 Skipping any directory that holds a node's data was rejected, since `data/` may hold flats too.
+
+## Computed names
+
+`ROOT / f"{band}.fits"` has no literal directory or prefix, so it reused stale results. `environment/computed_names.py` now turns a path that starts at the code's location into a glob, here `*.fits`.
+For `ROOT / name`, each file name that the same file formats counts. Campaign files are exempt from `*.toml`.
+A tester's lead was also right: `printf -v SELF %s "$0"` was taken for a message. It is an assignment now, and `${SELF%/*}` and `$(dirname "$SELF")` are roots.
+
+- **Tests.** `test_digest_covers_a_computed_name_beside_the_code`, the three after it, and `test_digest_covers_a_directory_beside_a_shell_script`.
+- **Cost.** Any file that matches counts, so `*.csv` also covers an exposure table beside the code, until `unchecked_inputs` lists it.
+- **Open** (`tests/known_bugs/test_pipelines.py`). A root that arrives as a function's argument, or a whole name that is read from a file, is missed.
+  Taking every unknown root for the code's directory was rejected without a trial: `directory / f"{name}.csv"` is how jobs name outputs, and covering all files beside the code
+  includes the campaign files that each successor changes. Only watching a job's reads would close the gap; `bug-code-outside-digest.md` says why commands are not watched.

@@ -4,9 +4,14 @@
 
 **Symptom.** A stage selects scripts by data, and a pilot script beside it has `cd WORK; srun -n 1 skyledger node worker`. After one new file in `WORK`, an unchanged successor reused 24 of 48 jobs.
 
-**Cause.** `_OPERATOR_COMMAND` recognizes `skyledger` only after options without a separate value, so the pilot counts as a script that a job may run.
+**Cause.** `_OPERATOR_COMMAND` recognized `skyledger` only after options without a separate value, so the pilot counted as a script that a job may run.
 
-**Open** (`tests/known_bugs/known/pilot_script_prevents_reuse.py`). Time ran out before an attempt. No result is wrong.
+**Fix.** Any arguments may stand between a known launcher and `skyledger`. Matching anywhere was rejected, since a job's script may mention the command in a message.
+The test is `test_environment_omits_what_an_operators_script_names`. A pilot with an unknown launcher still needs `unchecked_inputs`.
 
-**Leads**, from that tester's direct calls. After `printf -v SELF %s "$0"`, a change under `${SELF%/*}` leaves the digest equal, which could allow stale reuse.
-With `TOP="$HERE/.."`, a job's own `mkdir data` makes an unrelated `../data` count.
+**Open** (`tests/known_bugs/test_pipelines.py`), from that tester's leads. Neither fix below was tried.
+
+- A script that a job runs, and that itself runs `skyledger submit`, is taken for an operator's, so a change to its data allows stale reuse.
+  Its text does not distinguish it. Counting all such scripts would restore this bug for every submission script.
+- In a script that uses its own location, `mkdir data; tool > data/$1.txt` makes a `data` beside it count, or one in its parent after `TOP="$HERE/.."`. No result is wrong.
+  Omitting relative paths would allow stale reuse after `cd "$HERE"`, because the working directory is not tracked.

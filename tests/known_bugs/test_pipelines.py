@@ -34,14 +34,15 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(instal
     "source",
     [
         'run-steps --list "$STEP_LIST"',
-        "sh /site/current-step",  # A symbolic link to flat.sh.
+        "sh LINK",
         'tr -d "\\r" < "$(cat "$STEP_LIST")" > step; sh step',
     ],
 )
-def test_outdated_script_is_refused_however_data_selects_it(tmp_path, source):
+def test_outdated_script_is_refused_however_data_selects_it(tmp_path, tmp_path_factory, source):
     for name in ("patch.sh", "flat.sh"):
         (tmp_path / name).touch()
-    spec = pin_stage(tmp_path, source)
+    (link := tmp_path_factory.mktemp("site") / "current").symlink_to(tmp_path / "flat.sh")
+    spec = pin_stage(tmp_path, source.replace("LINK", str(link)))
     (tmp_path / "flat.sh").write_text("echo outdated")
     with pytest.raises(CodeMismatchError):
         verify_code(spec, tmp_path)
