@@ -23,8 +23,10 @@ That delays each deletion by up to one heartbeat. The new timing made `test_camp
 and three times without it (2, 3, 4), so it is the open part of 2.19, and the unchanged case is now among its expected failures.
 A tester (a model) reproduced those seeds and agreed. With 900 and 1,000 kB, it saw one stall in 16 runs both before and after this change.
 
-**Not covered.** A restore, two elections and a ledger that passes the store's sequence, all within 60 s and without one answered heartbeat.
+**Two elections within 60 s.** A second leader whose ledger had passed the store's sequence looked like an ordinary successor. This was found by reading, and reproduced only in the store's simulation.
+A leader now also sends its node's uptime. A restore stops the nodes, so a store loads its facts again if that node started after the last answered heartbeat. The 60 s remain for a node that kept running beside restored peers.
+Tests: the case `later leader after a short silence`, and `test_stores_reload_their_facts_after_a_registry_restart_but_not_a_failover`.
 
 **Tests.** `test_restored_registry_ends_the_facts_of_the_undone_ledger` and `test_ordinary_failover_keeps_the_retention_table`.
 
-**Cost.** Two fields in each heartbeat's reply. A site that had no leader for 60 s reloads its stores' tables and checks its copies.
+**Cost.** Three fields in each heartbeat's reply. A site that had no leader for 60 s, or whose new leader has only just started, reloads its stores' tables and checks its copies.

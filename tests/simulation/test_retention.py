@@ -84,3 +84,25 @@ def test_superseded_campaigns_keep_no_entries_and_still_refuse_files(monkeypatch
     load_index = mock.create_autospec(LocalInventory.load_index, side_effect=LocalInventory.load_index)
     monkeypatch.setattr(LocalInventory, "load_index", load_index)
     run_script()
+
+
+@pytest.mark.slow
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_stores_reload_their_facts_after_a_registry_restart_but_not_a_failover(cluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    await asyncio.sleep(5)
+    reload = asyncio.create_task(
+        cluster.wait_for_event(
+            lambda event: (
+                event.method is SEND_HEARTBEAT and event.source == STORE and not event.request.ledger_sequence
+            )
+        )
+    )
+    cluster.find_leader(LYRA).kill()
+    await asyncio.sleep(5)
+    assert not reload.done()
+    for host in cluster.list_hosts(LYRA, Role.REGISTRY):
+        host.kill()
+        host.start()
+    await asyncio.wait_for(reload, 10)

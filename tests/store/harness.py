@@ -69,6 +69,7 @@ class FakeRegistry:
         self.retentions: list[Retention] = []
         self.log = []
         self.leader_token = self.initial_sequence = 0
+        self.started_at = -math.inf
         self.is_silent = False
         self.admission_s = math.inf
         network.register_handler(SEND_HEARTBEAT, self._receive_heartbeat)
@@ -84,6 +85,7 @@ class FakeRegistry:
             admission_s=self.admission_s,
             leader_token=self.leader_token,
             initial_sequence=self.initial_sequence,
+            uptime_s=get_time() - self.started_at,
         )
 
     async def _read_rows(self, _caller, request):

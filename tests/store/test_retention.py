@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import math
 from unittest import mock
 
 import pytest
@@ -11,6 +12,7 @@ from skyledger.protocol.storage import Availability, Retention
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.store.layout import format_path
 from skyledger.store.local_inventory import LocalInventory
+from skyledger.system.clock import get_time
 from tests.formats.builders import BLOCK, EPOCH, complete_jobs
 from tests.simulation.disk import SimulatedDisk
 from tests.store.harness import LOCAL, simulate_test, start_cluster
@@ -62,12 +64,14 @@ async def test_sweep_deletes_unnamed_packs_only_after_acceptance():
 
 
 @pytest.mark.parametrize(
-    ("initial_sequence", "sequence", "silence_s"),
-    [(0, 0, 0), (0, 3, 0), (3, 3, 70)],
-    ids=["behind the store", "caught up", "later leader"],
+    ("initial_sequence", "sequence", "silence_s", "uptime_s"),
+    [(0, 0, 0, math.inf), (0, 3, 0, math.inf), (3, 3, 70, math.inf), (3, 3, 10, 9)],
+    ids=["behind the store", "caught up", "later leader", "later leader after a short silence"],
 )
 @simulate_test
-async def test_restored_registry_ends_the_facts_of_the_undone_ledger(initial_sequence, sequence, silence_s):
+async def test_restored_registry_ends_the_facts_of_the_undone_ledger(
+    initial_sequence, sequence, silence_s, uptime_s
+):
     cluster = await start_cluster(sites=["lyra"])
     undone_seal = await cluster.seal_completions([complete_jobs(range(5))], 5)
     await cluster.apply_retention(
@@ -77,6 +81,7 @@ async def test_restored_registry_ends_the_facts_of_the_undone_ledger(initial_seq
     registry = cluster.registries["lyra"]
     registry.is_silent = True
     await asyncio.sleep(silence_s)
+    registry.started_at = get_time() - uptime_s
     registry.retentions = [Retention("dr1", BLOCK + 2, 2, None, False)] * sequence
     registry.leader_token, registry.initial_sequence, registry.is_silent = 1, initial_sequence, False
     await asyncio.sleep(5)
@@ -132,6 +137,7 @@ async def test_ordinary_failover_keeps_the_retention_table():
     await cluster.apply_retention("lyra", Retention("dr1", 1, 2, None, False))
     registry = cluster.registries["lyra"]
     registry.leader_token = registry.initial_sequence = 1
+    registry.started_at = get_time() - 5
     for _ in range(50):
         await asyncio.sleep(0.1)
         assert {heartbeat.ledger_sequence for heartbeat in registry.heartbeats.values()} == {1}

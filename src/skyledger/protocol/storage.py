@@ -178,6 +178,7 @@ class RetentionUpdate(Message, frozen=True):
     has_open_campaign: bool = False  # Stores then test whether they can be dialled.
     leader_token: int = 0  # Random, and drawn by each leader.
     initial_sequence: int = 0  # Of the leader's ledger at its election. No earlier leader sent a higher one.
+    uptime_s: float = math.inf  # Since the leader's node read its directory.
 
 
 MAX_REQUESTED_BLOCKS = 32

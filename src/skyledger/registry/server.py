@@ -27,6 +27,7 @@ from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.spool import RowSpool
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import StoreTaskGroup
+from skyledger.system.clock import get_time
 from skyledger.system.concurrency import preserve_cancellation
 
 logger = logging.getLogger(__name__)
@@ -57,6 +58,7 @@ class RegistryServer:
         self._machine = machine
         self._ledger_replica = ledger_replica
         self._spool = spool
+        self._started_at = get_time()
         self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda services: services.monitor.receive_heartbeat)
@@ -104,7 +106,16 @@ class RegistryServer:
         async with StoreTaskGroup(ErrorCode.NOT_LEADER, f"term {term} has ended") as tasks:
             stores = StoreClient(network, cluster)
             context = LeaderContext(
-                self._node, machine.site, term, cluster, network, self._group, machine, stores, tasks
+                self._node,
+                machine.site,
+                term,
+                cluster,
+                network,
+                self._group,
+                machine,
+                stores,
+                tasks,
+                self._started_at,
             )
             if context.is_current:
                 with network.busy_marker:

@@ -26,7 +26,7 @@ SWEEP_INTERVAL_S = 10.0
 SWEEP_PAUSE_S = 0.02  # After each manifest.
 MAX_RETRIED_BLOCKS = 256  # In each `SWEEP_INTERVAL_S`.
 FAILED_SWEEP_PAUSE_S = 1.0  # A search for an absent manifest involves every store of the site.
-# After a longer silence, a restored registry may have had several leaders and passed the table's sequence.
+# After a longer silence, even a node that kept running may have got its log from restored peers.
 MAX_FAILOVER_S = 60.0
 
 
@@ -63,8 +63,10 @@ class Cleaner:
         table = self._inventory.retention
         if not table.is_loaded or update.leader_token == self._leader_token:
             return False
+        # A node that started after the last answered heartbeat may have read a backup.
+        max_silence_s = min(update.uptime_s, MAX_FAILOVER_S)
         return (
-            update.initial_sequence < table.ledger_sequence or get_time() - self._updated_at > MAX_FAILOVER_S
+            update.initial_sequence < table.ledger_sequence or get_time() - self._updated_at > max_silence_s
         )
 
     def _schedule_cleanup(self, blocks: list[BlockKey]) -> None:

@@ -43,6 +43,7 @@ class LeaderContext:
     machine: RegistryMachine
     stores: StoreClient
     tasks: asyncio.TaskGroup
+    node_started_at: float
     # Each is called for every site report, about five times per second.
     problem_sources: list[Callable[[], Iterable[Problem]]] = field(default_factory=list)
 

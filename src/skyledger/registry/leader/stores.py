@@ -142,6 +142,7 @@ class StoreMonitor:
             generation_change=self._binding.advance_generation(heartbeat),
             leader_token=self._leader_token,
             initial_sequence=self._initial_sequence,
+            uptime_s=get_time() - self._context.node_started_at,
         )
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
             return msgspec.structs.replace(update, blocks=update.blocks + requested)
