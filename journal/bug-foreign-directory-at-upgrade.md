@@ -67,6 +67,5 @@ The cost is that after a reboot, the first start needs all registry nodes of two
 
 **Limits.** A rehearsal that ran only part of the registry nodes can look exactly like the cluster with old disks. If the nodes that it left out form a quorum with its directory, its tokens are adopted.
 If it ran two whole sites, the cluster has one of them and the third, and has not run since the copy, the nodes wait and name the directory.
-A disk that is restored between a draw and its node's next log write, without a reboot, still counts as a voter's.
 A whole site with a rehearsal's directories and tokens exceeds the fault budget. To a site that has not run since the copy and sees no third site, it looks like one that was upgraded earlier.
 A copy of data that is already stamped is covered only by [R12.9](bug-diverged-logs.md).

@@ -326,6 +326,37 @@ def test_restored_node_draws_no_tokens_before_the_only_holder_of_its_site_starts
     run_simulation(run())
 
 
+@pytest.mark.parametrize("is_site_marked", [False, True], ids=["one node", "marked site"])
+def test_disks_that_are_restored_after_a_draw_allow_no_second_draw(is_site_marked):
+    async def run():
+        machines, backup = (create_stopped_machines(False) for _ in range(2))
+        first_names = NAMES[: 6 if is_site_marked else 5]
+        await machines.start_nodes(first_names, duration_s=4)
+        machines.cut_power(first_names)  # Before a log write, so the runtime files match the backup too.
+        for name in NAMES[3:6] if is_site_marked else [NAMES[4]]:
+            machines.disks[name] = backup.disks[name]
+            if is_site_marked:
+                GroupDirectory(machines.disks[name], "ledger").set_blank()
+        second_names = NAMES[3 if is_site_marked else 4 :]
+        await machines.start_nodes(second_names, duration_s=4)
+        await machines.start_nodes([name for name in NAMES if name not in second_names], duration_s=4)
+        assert machines.list_started_nodes() == NAMES
+        assert_shared_tokens(machines, NAMES)
+
+    run_simulation(run())
+
+
+def test_restarted_voters_draw_tokens_without_their_sites_third_nodes():
+    async def run():
+        machines, names = create_stopped_machines(False), [*NAMES[:2], *NAMES[3:5]]
+        await machines.start_nodes(names[:3], duration_s=4)
+        machines.cut_power(names)
+        await machines.start_nodes(names, duration_s=4)
+        assert machines.list_started_nodes() == names
+
+    run_simulation(run())
+
+
 def test_two_rebooted_sites_with_an_empty_disk_draw_tokens():
     async def run():
         machines = create_upgraded_machines()

@@ -161,6 +161,8 @@ def test_upgrade_gives_all_machines_one_id_and_refuses_a_later_backup(tmp_path):
     shutil.rmtree(tmp_path / names[0] / names[0])
     with pytest.raises(SkyledgerError, match="restored backup"):
         upgrade_machine(names[0])
+    (tmp_path / names[0] / f"{names[0]}.upgraded").unlink()  # The runbook's step for a restored site.
+    assert upgrade_machine(names[0]) == names[:1]
 
 
 @pytest.mark.parametrize("do_stores_start_late", [False, True])

@@ -14,6 +14,7 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -29,7 +30,7 @@ from skyledger.node.stamp import (
     write_file,
 )
 from skyledger.protocol.deployment import GET_LEDGER_NONCES, LedgerNonces, Stamp
-from skyledger.raft.directory import GroupDirectory
+from skyledger.raft.directory import GroupDirectory, get_runtime_path
 from skyledger.raft.messages import LogSummary
 from skyledger.raft.quorum import Status
 from skyledger.raft.recovery import summarize_log
@@ -38,6 +39,7 @@ from skyledger.system.disk import Disk
 from skyledger.system.errors import NodeRefusedError, SkyledgerError
 
 LEDGER_DIRECTORY = "ledger"  # As a5ad806 named it.
+RUNTIME_TOKEN_PATH = f"{LEDGER_DIRECTORY}/node_token"
 NONCES_LIFETIME_S = 30.0
 MAX_NONCE_TOKENS = 128  # Bounds the sizes of a stamp and a `Hello`.
 
@@ -59,6 +61,17 @@ def is_confirmed(disk: Disk) -> bool:
 def record_confirmation(disk: Disk) -> None:
     disk.remove_file(UNCONFIRMED_FILE)
     disk.sync_directory("")
+
+
+def record_node_token(runtime_disk: Disk, node_token: str) -> None:
+    """Make the start cold if the node has offered another token since the boot, so its disk was restored.
+
+    The runtime record alone misses that restore, because a draw precedes the node's first log write.
+    """
+    if read_file(runtime_disk, RUNTIME_TOKEN_PATH) not in (None, b"", node_token.encode()):
+        runtime_disk.remove_file(get_runtime_path(LEDGER_DIRECTORY))
+    with suppress(OSError):  # The directory is absent after a reboot, and Raft reports other faults.
+        write_file(runtime_disk, RUNTIME_TOKEN_PATH, node_token.encode())
 
 
 class DirectoryConfirmation:
@@ -166,7 +179,9 @@ class DirectoryConfirmation:
     def _can_draw_tokens(self, replies: Mapping[str, LedgerNonces], pending_nodes: Iterable[str]) -> bool:
         """R12's quorum: a node that is not a voter may have lost tokens that a silent peer holds."""
         statuses = dict.fromkeys(replies, Status.BLANK) | {
-            node: Status.VOTER if replies[node].log.is_voter else Status.RECOVERING for node in pending_nodes
+            node: Status.VOTER if replies[node].log.is_voter else Status.RECOVERING
+            for node in pending_nodes
+            if not replies[node].log.is_blank
         }
         return build_ledger_membership(self._cluster).has_quorum(statuses)
 

@@ -21,7 +21,12 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.validation import are_tokens_conflicting
 from skyledger.node import stamp as stamps
-from skyledger.node.confirmation import DirectoryConfirmation, is_confirmed, record_confirmation
+from skyledger.node.confirmation import (
+    DirectoryConfirmation,
+    is_confirmed,
+    record_confirmation,
+    record_node_token,
+)
 from skyledger.node.discovery import (
     Discovery,
     ForeignClusterError,
@@ -153,6 +158,8 @@ class Formation:
 
     async def _confirm_directory(self) -> None:
         if self._node.role == Role.REGISTRY:
+            if self._lacks_tokens and self._stamp.node_token and self._runtime_disk:
+                await asyncio.to_thread(record_node_token, self._runtime_disk, self._stamp.node_token)
             self._confirmation = DirectoryConfirmation(
                 self._cluster, self._network, self._disk, self._runtime_disk, lambda: self._stamp
             )

@@ -18,6 +18,7 @@ class LogSummary(msgspec.Struct, frozen=True):
     commit_index: int = 0
     committed_nonces: Nonces = {}  # The latest ones at `commit_index`.
     is_voter: bool = False  # The runtime file shows a voter, and that the disk is not older (R12.7).
+    is_blank: bool = False
 
 
 class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -81,7 +81,8 @@ def summarize_log(directory: GroupDirectory, runtime_disk: Disk | None = None) -
     for number in directory.list_numbers(SNAPSHOT):
         with suppress(CorruptionError):
             nonces.update(_load_snapshot(directory, number).nonces.values())
-    summary = LogSummary(frozenset(nonces), frozenset(frame.record.nonce for frame in frames))
+    own_nonces = frozenset(frame.record.nonce for frame in frames)
+    summary = LogSummary(frozenset(nonces), own_nonces, is_blank=directory.is_blank())
     if not frames:
         return summary
     try:
@@ -102,6 +103,7 @@ def summarize_log(directory: GroupDirectory, runtime_disk: Disk | None = None) -
         commit_index,
         log.collect_nonces(commit_index),
         is_voter,
+        summary.is_blank,
     )
 
 
