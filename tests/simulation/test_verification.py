@@ -65,6 +65,20 @@ async def test_verification_tells_failed_stores_from_damaged_files(cluster: Simu
 
 
 @pytest.mark.slow
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_verification_reports_a_lost_document_during_repairs(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    document = (await cluster.finish_campaign()).documents["ownership.json"]
+    await asyncio.sleep(10)
+    for host in cluster.list_hosts(role=Role.STORE):
+        if path := host.disk.paths.get(document):
+            host.disk.flip_bytes(path, document.size)
+    for _ in range(5):  # The first read starts the repairs.
+        (problem,) = (await verify_stored_release(cluster.operators[LYRA]))[0].problems
+        assert str(document) in problem
+
+
+@pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1}, plan_seed=2)
 async def test_verification_waits_for_no_store_of_a_stale_site(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

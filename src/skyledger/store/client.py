@@ -47,6 +47,8 @@ ItemT = TypeVar("ItemT")
 REPLICATION_TIMEOUT_S = 24 * 3600.0
 REPLICATION_PIPELINE_DEPTH = 4
 BUILD_TIMEOUT_S = 1800.0
+# A read of a lost file starts a repair, which hides the loss for a moment. Nodes repeat a failed read anyway.
+IN_FLIGHT_TIMEOUT_S = 10.0
 MAX_COORDINATOR_ATTEMPTS = 8
 LOCATION_TO_JOB_SIZE_RATIO = 16
 DOCUMENT_FAN_OUT = 3
@@ -62,7 +64,8 @@ class StoreClient:
         self.cluster = cluster
         self.site = network.identity.site
         self._peers = peers or StorePeers(network, cluster)
-        self._reader = RangeReader(self._peers)
+        is_operator = network.identity.role == Role.OPERATOR
+        self._reader = RangeReader(self._peers, IN_FLIGHT_TIMEOUT_S if is_operator else 0.0)
         self._is_worker = network.identity.role == Role.WORKER
         self.is_large_site = len(cluster.sites[network.identity.site].stores) > MAX_SMALL_SITE_STORES
         self._copy_count = cluster.get_pack_copies(self.site)

@@ -1,5 +1,6 @@
 """Reads byte ranges from whichever store has a copy."""
 
+import asyncio
 import contextlib
 import math
 from collections import Counter, defaultdict
@@ -13,6 +14,7 @@ from skyledger.store.concurrency import split_batches
 from skyledger.store.lanes import choose_lane
 from skyledger.store.peers import StorePeers
 from skyledger.store.search import search_site
+from skyledger.system.clock import get_time
 from skyledger.system.concurrency import process_items
 from skyledger.system.disk import Buffer
 
@@ -20,6 +22,7 @@ REQUEST_BYTES = 4 << 20
 RANGE_OVERHEAD_BYTES = 16  # Bounds the size of a request for many tiny ranges.
 PIPELINE_DEPTH = 8
 LANE_BYTES = 2 << 20  # One TCP connection carries about 2.5 MB per round trip.
+SEARCH_RETRY_INTERVAL_S = 0.25
 
 
 @dataclass(slots=True)
@@ -32,11 +35,14 @@ class _Read:
     weight: int = 0
     data: bytes | None = None
     has_failed_call: bool = False
+    is_in_flight: bool = False
 
 
 class RangeReader:
-    def __init__(self, peers: StorePeers) -> None:
+    def __init__(self, peers: StorePeers, in_flight_timeout_s: float = 0.0) -> None:
+        """A search is repeated for `in_flight_timeout_s` while a store is trying to copy the missing file."""
         self._peers = peers
+        self._in_flight_timeout_s = in_flight_timeout_s
         self._pending_bytes: defaultdict[str, Counter[int]] = defaultdict(Counter)  # By store and lane.
 
     async def read_ranges(
@@ -141,18 +147,30 @@ class RangeReader:
         finally:
             self._pending_bytes[store][lane] -= size
 
-    async def _search_sites(self, reads: list[_Read], sites: Sequence[str]) -> None:
+    async def _search_once(self, reads: list[_Read], sites: Sequence[str]) -> list[_Read]:
+        """Return the `reads` that still have no data."""
         for read in reads:
-            read.has_failed_call = False
+            read.has_failed_call = read.is_in_flight = False
         for site in sites:
             results = await search_site(self._peers, site, [read.ranges.file for read in reads])
             for read, result in zip(reads, results, strict=True):
                 read.candidates = iter(result.holders)
                 read.has_failed_call |= not result.is_complete
+                read.is_in_flight |= result.is_in_flight
             await self._try_candidates(reads)
             reads = [read for read in reads if read.data is None]
             if not reads:
-                return
+                break
+        return reads
+
+    async def _search_sites(self, reads: list[_Read], sites: Sequence[str]) -> None:
+        deadline = get_time() + self._in_flight_timeout_s
+        while reads := await self._search_once(reads, sites):
+            if not reads[0].is_in_flight or get_time() >= deadline:
+                break
+            await asyncio.sleep(SEARCH_RETRY_INTERVAL_S)
+        if not reads:
+            return
         file, site_names = reads[0].ranges.file, ", ".join(sites)
         if reads[0].has_failed_call:
             raise RpcError(ErrorCode.UNREACHABLE, f"no reachable store of {site_names} has {file}")
