@@ -16,3 +16,7 @@ A node that differs from a quorum exits with code 4 and names the peers. On real
 Requiring a voter's nonce in the snapshot was rejected: a new leader may record an outdated nonce, so that would refuse a correct node.
 So a rehearsal on a copy of stamped data can still win (`tests/known_bugs/test_rehearsals.py`). A vote could count as blank if the candidate has committed a nonce that the voter never drew.
 That was not built: each node would need a permanent list of its nonces, or an outdated one that it has compacted would block an election.
+
+**Why the rehearsal stays open.** If the cluster has not run since the copy, its files equal those of another run, in which the whole cluster ran on and its other directories were then restored from older backups.
+No node can tell the two apart, so a fix must stop both, and only the vote above does that. It changes elections and the stored format, and an error in it would block a correct cluster.
+A fix is therefore possible in principle, but time ran out before it could be built and tested.

@@ -16,4 +16,7 @@ If that step is omitted, `status` at all three sites names the diverged nodes (`
 A surviving runtime file proves a rollback, but a reboot removes it, and it would need a fourth Raft status so that all three sites can still be restored together.
 Inode numbers and change times miss a snapshot's rollback, and change with a move to another disk.
 
+**Why the unmarked case stays open.** Take two runs. In one, all sites lose power at the time of the backup, and one is destroyed. In the other, that site commits with the second, which is then restored and rebooted.
+The two sites that start have the same files and get the same messages in both runs. The fault model requires them to elect a leader in the first, so they also do in the second. Only the operator knows which run it is, and the marking states that.
+
 **Limit.** Only running peers remember a diverged node. After they all restart, it is reported as silent until it starts again.

@@ -13,3 +13,5 @@ It also does so if other selected jobs have reports, which used to hide the gap.
 An index of reports in the stores would be a new feature.
 
 **Tests.** `tests/simulation/test_triage.py` and `tests/registry/test_failures.py`; `tests/known_bugs/test_operations.py` for the open part.
+
+**Not attempted.** Time ran out before that index could be built. A higher limit would only move the gap, and would enlarge every snapshot.
