@@ -114,8 +114,8 @@ class RegistryServer:
                 self._group,
                 machine,
                 stores,
-                tasks,
                 self._started_at,
+                tasks,
             )
             if context.is_current:
                 with network.busy_marker:

@@ -42,8 +42,8 @@ class LeaderContext:
     group: RaftGroup[CompletionResult | None]
     machine: RegistryMachine
     stores: StoreClient
-    tasks: asyncio.TaskGroup
     node_started_at: float
+    tasks: asyncio.TaskGroup
     # Each is called for every site report, about five times per second.
     problem_sources: list[Callable[[], Iterable[Problem]]] = field(default_factory=list)
 
