@@ -73,6 +73,7 @@ def test_expired_credentials_are_a_storage_error(server):
             operation("key")
 
 
+@pytest.mark.slow
 def test_renewed_credentials_file_is_read_without_a_restart(server, tmp_path, monkeypatch):
     monkeypatch.setattr(s3, "CREDENTIAL_RELOAD_INTERVAL_S", 0)
     path, text = tmp_path / "credentials", "[default]\naws_access_key_id = {}\naws_secret_access_key = test\n"

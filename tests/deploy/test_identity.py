@@ -165,6 +165,7 @@ def test_upgrade_gives_all_machines_one_id_and_refuses_a_later_backup(tmp_path):
     assert upgrade_machine(names[0]) == names[:1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("do_stores_start_late", [False, True])
 def test_empty_registries_form_no_cluster_beside_stores_with_data(do_stores_start_late):
     @run_on_formed_cluster

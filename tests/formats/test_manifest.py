@@ -31,6 +31,7 @@ def read_rows(manifest):
     return pq.ParquetFile(pa.BufferReader(manifest)).read().to_pylist()
 
 
+@pytest.mark.slow
 @settings(max_examples=60, deadline=None, database=None)
 @given(st.lists(st.dictionaries(st.integers(0, JOB_COUNT - 1), st.booleans(), min_size=1), max_size=5))
 def test_first_outcome_of_each_job_wins_and_is_located(batches):

@@ -46,6 +46,7 @@ def test_completion_of_only_excluded_jobs_has_no_packs():
     assert validate_completion(completion, 1, PIPELINE, False) == BitMap([0])
 
 
+@pytest.mark.slow
 def test_output_over_100_megabytes():
     value = bytes(101 << 20)
     outputs = {**make_outcomes([0, 1]).outputs, "image": pa.array([value, b"x"], pa.large_binary())}

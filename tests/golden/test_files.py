@@ -28,6 +28,7 @@ def directory(request, tmp_path_factory):
     return extract_cluster(request.param, tmp_path_factory.mktemp("golden"))
 
 
+@pytest.mark.slow
 def test_raft_logs_are_recovered_without_truncation(directory):
     segments = {path: path.read_bytes() for path in directory.glob("data/*/*/*.segment")}
     assert len(segments) == 18
@@ -53,6 +54,7 @@ def test_plan_has_its_exposures_and_pipeline(directory):
     assert (plan.pipeline.patch.inputs, plan.pipeline.patch.publish) == (("image",), ("catalog",))
 
 
+@pytest.mark.slow
 def test_installed_code_still_has_the_released_digest(directory):
     """Otherwise an upgrade stops running campaigns. This also pins the synthetic pipeline's source."""
     pipeline = decode_plan((directory / "export/plan.bin").read_bytes()).pipeline
@@ -64,6 +66,7 @@ def test_installed_code_still_has_the_released_digest(directory):
     assert is_same_pipeline(msgspec.convert(fields, type(pipeline)), directory, pipeline)
 
 
+@pytest.mark.slow
 def test_export_verifies(directory, run_command):
     """`verify` expands the plan again, so this also pins the plan's geometry."""
     root_digest = json.loads((directory / "export/release.json").read_text())["root_digest"]

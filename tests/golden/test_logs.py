@@ -38,6 +38,7 @@ def convert_result(result):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restores_snapshots", [False, True])
 def test_entries_give_the_released_results_and_states(logs, restores_snapshots):
     for log in logs:

@@ -30,6 +30,7 @@ async def test_cap_holds_without_detours_or_repeated_bytes(capped_site, store_co
     assert cluster.fabric.byte_counts["northmoor", "westhaven"] < 30_000 * store_count / 3
 
 
+@pytest.mark.slow
 @for_each_end
 @simulate_test
 async def test_priorities_apply_and_removing_the_cap_takes_effect(capped_site):

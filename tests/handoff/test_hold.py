@@ -198,6 +198,7 @@ async def test_file_that_the_source_dropped_is_not_lost_even_after_a_restart():
     assert await cluster.ensure_replicas("westhaven", [file]) == [UNREACHABLE]
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_isolated_source_ends_a_long_backlog_within_seconds():
     cluster = await start_cluster()
@@ -257,6 +258,7 @@ async def test_block_is_fetched_by_kind_without_a_round_trip_per_pack(completion
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 @simulate_test
 async def test_random_faults_never_give_lost_or_wrong_bytes(seed):

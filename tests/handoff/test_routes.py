@@ -79,6 +79,7 @@ async def test_isolated_store_ends_a_fetch_that_never_progresses(monkeypatch):
     assert await cluster.ensure_replicas("westhaven", [file]) == [Availability.HELD]
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_stores_without_routes_use_no_coordinator_attempts(monkeypatch):
     cluster = await start_cluster(store_count=MAX_COORDINATOR_ATTEMPTS + 4)

@@ -30,6 +30,7 @@ async def put_blocks(cluster, block_count, file_count, size):
     ]
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_window_grows_to_a_fast_link_within_a_few_round_trips():
     cluster = await start_linked_sites(1250 * MEGABYTE)
@@ -52,6 +53,7 @@ async def test_stores_share_a_slow_link_through_resets():
     assert cluster.sum_link_counter("backlog_bytes") == 0
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_repeated_request_raises_priority_and_the_link_queue_is_short():
     cluster = await start_linked_sites(2 * MEGABYTE)
@@ -63,6 +65,7 @@ async def test_repeated_request_raises_priority_and_the_link_queue_is_short():
     assert await transfer > 10
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_checkpoint_has_a_share_and_repair_goes_last():
     cluster = await start_linked_sites(2 * MEGABYTE)
@@ -106,6 +109,7 @@ async def test_slow_replica_is_hedged(monkeypatch):
     assert 0 < cluster.sum_link_counter("repeated_bytes") < MEGABYTE
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_silent_replica_costs_one_silence_timeout():
     cluster = await start_linked_sites(20 * MEGABYTE)

@@ -403,6 +403,7 @@ def test_clocks_of_different_machines_are_not_compared(offset: int) -> None:
     assert example.list_failed_checks() == set()
 
 
+@pytest.mark.slow
 def test_checker_does_not_import_skyledger() -> None:
     script = "import sys, tests.history.check; assert 'skyledger' not in sys.modules"
     subprocess.run([sys.executable, "-c", script], cwd=Path(__file__).parents[2], check=True)

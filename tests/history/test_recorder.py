@@ -3,6 +3,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.history.checker.events import FILE_SUFFIX, load_events
 
 EVENT_COUNT = 500
@@ -22,6 +24,7 @@ def run_writers(directory: Path, writer_count: int) -> None:
     assert [writer.wait() for writer in writers] == [-signal.SIGKILL] * writer_count
 
 
+@pytest.mark.slow
 def test_events_survive_sigkill_and_have_unique_ticks(tmp_path: Path) -> None:
     run_writers(tmp_path, 3)
     assert [event.tick for event in load_events(tmp_path)] == list(range(1, 3 * (EVENT_COUNT + 1) + 1))

@@ -24,6 +24,7 @@ def installation(tmp_path, monkeypatch):
     return installation
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("stage", "files", "edited_name"),
     [
@@ -42,6 +43,7 @@ def test_digest_covers_a_named_file(installation, monkeypatch, stage, files, edi
     installation.check_coverage(stage, edited_name)
 
 
+@pytest.mark.slow
 def test_digest_covers_paths_in_parameters_and_arguments(installation):
     installation.check_coverage(
         FUNCTION | {"parameters": {"flats": {"r": [f"{installation.root}/{FLAT}"]}}}, FLAT
@@ -113,6 +115,7 @@ def test_named_file_is_exempt_only_if_it_equals_a_declared_path(installation, te
     assert (installation.measure_stage(stage).digest != digest) == is_covered
 
 
+@pytest.mark.slow
 def test_final_digits_of_a_digest_depend_only_on_software(installation, monkeypatch):
     monkeypatch.setenv("FLATS", f"{installation.root}/flats")
     installation.write_files(
@@ -178,6 +181,7 @@ def test_hung_mount_in_a_variable_ends_the_search_for_programs(installation, blo
     assert installation.measure_stage(FUNCTION, **keys).get_recorded_digest() == ""
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("template", ["@PATH", "-cPATH", "--flat=PATH", "--flats=1,PATH,2", "file://PATH"])
 def test_digest_covers_a_path_inside_an_argument(installation, template):
     installation.write_files({(name := "flats/band=g/flat.lis"): "1"})
@@ -185,11 +189,13 @@ def test_digest_covers_a_path_inside_an_argument(installation, template):
     installation.check_coverage({"command": ["tool", argument]}, name)
 
 
+@pytest.mark.slow
 def test_digest_covers_a_list_file_that_a_script_names(installation):
     installation.write_files(build_wrapper_file(f"tool @ROOT/{FLAT}"))
     installation.check_coverage(WRAPPER, FLAT)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not os.access("/dev/shm", os.W_OK), reason="needs /dev/shm")
 def test_digest_covers_a_file_in_shared_memory(installation):
     with tempfile.NamedTemporaryFile(prefix="flat", suffix=".fits", dir="/dev/shm") as file:
@@ -273,6 +279,7 @@ def test_digest_covers_a_path_relative_to_the_code(installation, source, name):
     installation.check_coverage(FUNCTION, name)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "source",
     [
@@ -295,6 +302,7 @@ def test_digest_covers_a_directory_beside_a_shell_script(installation, source):
     installation.check_coverage(WRAPPER, "pipeline/data/g.txt")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "source",
     [

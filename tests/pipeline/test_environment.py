@@ -202,6 +202,7 @@ CASES = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("stage", "files", "edited_name"), CASES.values(), ids=CASES)
 def test_digest_covers_what_the_stage_uses(installation, stage, files, edited_name):
     if edited_name in ("pipeline/settings", "pipeline/stacking.py"):
@@ -219,6 +220,7 @@ def test_current_code_digest_covers_what_a_wrapper_loads(installation, case):
     assert installation.pin_stage(stage).image.files_digest != digest
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("edited_name", ["first/table.txt", "first/added.py", "required.py", "optional.py"])
 def test_installed_distribution_is_edited_without_a_new_version(installation, edited_name):
     files = {"first/__init__.py": "def load():\n    import optional", "first/table.txt": ""}
@@ -229,6 +231,7 @@ def test_installed_distribution_is_edited_without_a_new_version(installation, ed
     installation.check_coverage(FUNCTION, f"lib/{edited_name}")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("source", "edited_name"),
     [
@@ -250,6 +253,7 @@ def test_digest_covers_what_an_installed_distribution_loads(installation, source
     installation.check_coverage(FUNCTION, edited_name)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("variable", "source", "edited_name"),
     [
@@ -267,11 +271,13 @@ def test_names_are_resolved_with_the_variables_of_a_job(
     installation.check_coverage(SCRIPT, edited_name)
 
 
+@pytest.mark.slow
 def test_edit_of_a_large_source_library_is_detected_by_the_next_completion(installation, monkeypatch):
     monkeypatch.setattr("skyledger.pipeline.environment.digests.MAX_SMALL_LIBRARY_FILES", 1)
     assert installation.check_coverage({"command": ["console"]}, LIBRARY).detect_change()
 
 
+@pytest.mark.slow
 def test_other_interpreter_locates_its_own_editable_library(installation):
     venv.create(installation.root / "venv", symlinks=True)
     (site_directory,) = installation.root.glob("venv/lib/*/site-packages")
@@ -369,6 +375,7 @@ def test_software_that_only_running_would_reveal_gives_no_digest(installation, t
     assert len(installation.measure_stage(WRAPPER, environment="image@sha256:0a").digest) == 64
 
 
+@pytest.mark.slow
 def test_declaration_does_not_hide_a_changed_library(installation):
     installation.write_files(build_stage_file("import gains") | {"pipeline/conda.lock": "gains=1"})
     stage = FUNCTION | {"environment": "conda.lock"}
@@ -387,6 +394,7 @@ def test_declaration_does_not_hide_a_changed_library(installation):
         installation.measure_stage(FUNCTION, environment="../conda.lock")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("stage", "files"),
     [
@@ -410,6 +418,7 @@ def test_digest_covers_named_variables_except_those_of_a_pilot(installation, mon
     assert installation.measure_stage(stage).digest not in (digest, "")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("edited_name", ["bin/inner", "lib/fitting.py"])
 def test_digest_covers_what_the_script_of_a_library_runs(installation, edited_name):
     scripts = {"bin/tool": f"{SHELL}inner", "bin/inner": f"{SHELL}python -m fitting", "lib/fitting.py": ""}
@@ -423,6 +432,7 @@ def test_declaration_stands_for_system_software(installation):
     assert installation.measure_stage(stage).digest == hashlib.sha256(b"sha256:0a").hexdigest()
 
 
+@pytest.mark.slow
 def test_digest_covers_distribution_data_outside_the_package(installation):
     installation.install_distribution("first", {"first.py": "", "../share/first/table.txt": "1"})
     installation.write_files(build_stage_file("import first"))
@@ -464,6 +474,7 @@ def test_login_variable_counts_only_in_the_stage(installation, monkeypatch, name
     assert (installation.measure_stage(FUNCTION).digest != digest) == is_covered
 
 
+@pytest.mark.slow
 def test_synthetic_pipeline_covers_its_libraries(tmp_path):
     spec = pin_pipeline(resolve_pipeline(PipelineConfig(synthetic=SyntheticPipeline())), tmp_path)
     for environment in measure_environments(spec, tmp_path):

@@ -38,6 +38,7 @@ def load_stage(config, allowed, directory=None):
     return load_pipeline(PipelineSpec("1", config, config), allowed, directory).stages["image"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "expected"),
     [
@@ -52,6 +53,7 @@ def test_submodule_of_an_allowed_package_is_loaded(name, expected):
     assert "survey.stages" not in sys.modules
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("reference", "expected"),
     [
@@ -70,6 +72,7 @@ def test_invalid_reference_names_the_key_and_the_cause(reference, expected):
     assert "survey_other" not in sys.modules
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("setting", "value", "expected"),
     [
@@ -157,6 +160,7 @@ def test_new_version_reloads_every_module_of_the_package(tmp_path):
             load_pipeline(spec, ["survey"], tmp_path)
 
 
+@pytest.mark.slow
 def test_public_names_are_imported_lazily():
     program = (
         "import sys, skyledger; print('numpy' in sys.modules, hasattr(skyledger, 'unknown'), "

@@ -295,6 +295,7 @@ def test_environment_omits_what_an_operators_script_names(directory, monkeypatch
     assert measure_environments(spec, directory)[0].digest == digest != ""
 
 
+@pytest.mark.slow
 def test_environment_covers_the_libraries_of_a_selected_script(directory, monkeypatch):
     (library := directory.parent / "lib/gain_library.py").parent.mkdir()
     monkeypatch.setenv("PYTHONPATH", str(library.parent))
@@ -346,6 +347,7 @@ def test_number_sign_in_a_word_starts_no_comment(directory, line):
     assert pin_stage(directory, f"{line}; . $HERE/steps/flat.sh").image.files == ("steps/flat.sh",)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_linked", [False, True])
 @pytest.mark.parametrize("name", ["caching_stage/cache.json", "cache.json"])
 def test_unchecked_data_file_may_be_relative_to_the_pipeline(directory, name, is_linked):

@@ -27,6 +27,7 @@ def assert_inputs_match_brute_force(plan):
             assert oracle.measure_distance_arcsec(plan, *image, patch) < 60, (image, patch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("position", SPECIAL_POSITIONS)
 def test_lsstcam_inputs_match_brute_force(position):
     assert_inputs_match_brute_force(build_plan_around(SPECIAL_POSITIONS[position], 2))

@@ -68,6 +68,7 @@ def test_chunk_sizes_and_process_count_do_not_change_the_result(plan, monkeypatc
     assert digests.compute_expansion_digest(plan) == EXPECTED_DIGEST
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_text_ids", [False, True])
 def test_encoding_round_trips(plan, has_text_ids):
     if has_text_ids:

@@ -75,6 +75,7 @@ def create_node(history, seed=0):
     return node, versions
 
 
+@pytest.mark.slow
 @property_settings
 @given(histories, st.integers())
 def test_reboot_keeps_the_log_and_changes_the_nonce(history, seed):
@@ -87,6 +88,7 @@ def test_reboot_keeps_the_log_and_changes_the_nonce(history, seed):
     assert node.state.nonce != nonce
 
 
+@pytest.mark.slow
 @property_settings
 @given(histories, batches, st.integers(1, 10), st.booleans(), st.integers())
 def test_interrupted_write_is_atomic(history, batch, crash_countdown, is_power_loss, seed):
@@ -111,6 +113,7 @@ def test_interrupted_write_is_atomic(history, batch, crash_countdown, is_power_l
     assert read_contents(node) == contents
 
 
+@pytest.mark.slow
 @property_settings
 @given(histories, st.data())
 def test_flipped_bit_sets_blank_unless_it_is_in_the_final_frame(history, data):
@@ -130,6 +133,7 @@ def test_flipped_bit_sets_blank_unless_it_is_in_the_final_frame(history, data):
         node.lose_power()
 
 
+@pytest.mark.slow
 @property_settings
 @given(histories, st.data())
 def test_missing_file_sets_blank_or_loses_nothing(history, data):

@@ -47,6 +47,7 @@ def measure_shard_cost(shard_count: int, accepted_count: int) -> int:
     return count_executed_lines(lambda: process_shard(shards[accepted_count]))
 
 
+@pytest.mark.slow
 def test_cost_per_shard_is_independent_of_plan_size_and_progress():
     baseline = measure_shard_cost(shard_count=20, accepted_count=10)
     assert measure_shard_cost(shard_count=1000, accepted_count=10) < 1.1 * baseline

@@ -72,6 +72,7 @@ def test_dependent_table_joins_on_object_id(lsdb, location, objects):
     assert set(joined["visit"].fillna(0)) == {0, 7}
 
 
+@pytest.mark.slow
 def test_samples_statistics_and_maps(lsdb, location, objects):
     catalog = lsdb.open_catalog(location)
     assert len(catalog.random_sample(50)) == 50

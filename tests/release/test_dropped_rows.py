@@ -138,6 +138,7 @@ def get_center(plan, index):
     return np.ravel(compute_centers(plan.patches[plan.patches % 11 != 5][[index]], PATCH_ORDER))
 
 
+@pytest.mark.slow
 def test_additional_table_in_another_frame_is_refused(table_plan):
     campaign = build_table_campaign(table_plan, lambda ra, dec: [((ra + 97) % 360, dec / 3 - 40)])
     with pytest.raises(ReleaseRefusedError, match=r"table 'sources' has 0 rows.*not ICRS"):

@@ -152,6 +152,7 @@ def test_exports_that_share_no_lock_never_commit_an_incomplete_directory(tmp_pat
     assert list(tmp_path.iterdir()) == [target]
 
 
+@pytest.mark.slow
 def test_release_with_string_ids_and_no_published_outputs(tmp_path):
     campaign = FakeCampaign(make_plan(tmp_path, id_prefix="visit-", publish=()))
     directory = campaign.publish_and_export(tmp_path / "release")
@@ -160,6 +161,7 @@ def test_release_with_string_ids_and_no_published_outputs(tmp_path):
     assert "visit-9" in pq.read_table(directory / "provenance/images")["exposure_id"].to_pylist()
 
 
+@pytest.mark.slow
 def test_release_with_an_empty_catalog(plan, tmp_path):
     class EmptyCatalogs(FakeCampaign):
         def make_catalog(self, patch):

@@ -45,6 +45,7 @@ def list_problems(campaign):
     return asyncio.run(verify_stored_release(campaign))[0].problems
 
 
+@pytest.mark.slow
 def test_release_has_versions_the_audit_log_and_who_excluded_each_job(plan, tmp_path):
     class ExcludingCampaign(campaigns.FakeCampaign):
         def make_seal_request(self, record):
@@ -127,6 +128,7 @@ def test_credential_in_a_manifest_from_before_an_upgrade_is_refused(plan, monkey
     assert "9f86d081" not in str(refusal.value)
 
 
+@pytest.mark.slow
 def test_results_of_a_version_that_the_audit_log_lacks_fail(plan, monkeypatch):
     update, build_completion = replace(plan.pipeline, version="2"), campaigns.build_completion
     monkeypatch.setattr(
@@ -149,6 +151,7 @@ def test_exclusion_of_a_job_outside_the_plan_fails(campaign):
     assert "audit_log[0]" in list_problems(campaign)[0]
 
 
+@pytest.mark.slow
 def test_dropped_rows_of_an_upgraded_campaign_are_unknown(plan, tmp_path, monkeypatch):
     monkeypatch.setattr(
         "skyledger.formats.rows.encode_rows", lambda rows: encode_rows(replace(rows, dropped_row_counts=[]))
@@ -183,6 +186,7 @@ def test_ancestors_credentials_are_redacted_and_its_other_stage_stays_reusable(c
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_earlier_release", [False, True])
 def test_non_finite_parameters_are_recorded(plan, tmp_path, monkeypatch, is_earlier_release):
     parameters = {"limits": [-math.inf, math.inf], "fill": {"value": math.nan}}

@@ -79,6 +79,7 @@ def test_differing_units_refuse_the_release(plan):
     assert sorted("flux: double [nJy]" in reason for reason in reasons) == [False, True]
 
 
+@pytest.mark.slow
 def test_column_metadata_reaches_the_release_despite_differing_descriptions(plan, tmp_path):
     campaign = create_annotated_campaign(plan, lambda patch: {"unit": "nJy", "description": str(patch % 2)})
     directory = campaign.publish_and_export(tmp_path / "release")
@@ -86,6 +87,7 @@ def test_column_metadata_reaches_the_release_despite_differing_descriptions(plan
     assert verify_release(directory).problems == []
 
 
+@pytest.mark.slow
 def test_arrow_types_with_one_parquet_type_are_one_schema(plan, tmp_path):
     class MixedStrings(FakeCampaign):
         def make_catalog(self, patch):

@@ -110,6 +110,7 @@ def test_cache_validators_and_cors(url, intact_release):
         assert requests.get(file_url, headers=conditions).status_code == status
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:The inplace keyword")
 def test_lsdb_matches_brute_force(url, campaign):
     catalog = pytest.importorskip("lsdb").open_catalog(requests.get(url).json()["hats_url"])
@@ -179,6 +180,7 @@ def test_wide_catalog_is_read_by_column(tmp_path):
     assert search_leaf(contents, query, [], cache) == expected
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("tail_bytes", [100, leaves.TAIL_BYTES])
 def test_cones_read_only_the_row_groups_that_they_overlap(monkeypatch, tail_bytes):
     monkeypatch.setattr(leaves, "TAIL_BYTES", tail_bytes)

@@ -149,6 +149,7 @@ async def test_only_large_reads_open_more_lanes(size, expected_count):
     assert len(await served.record_lanes(served.measure_concurrent_reads(PIPELINE_DEPTH))) == expected_count
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_no_read_lane_reaches_the_idle_timeout_while_a_site_is_isolated():
     served = await serve_file([])

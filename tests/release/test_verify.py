@@ -103,6 +103,7 @@ def test_missing_file_fails(release_copy, pattern):
     assert_tampering_detected(release_copy)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("pattern", ["plan.bin", "catalog/dataset/*/*/*", "provenance/images/*"])
 def test_added_file_fails(release_copy, pattern):
     path = find_largest_file(release_copy, pattern)
@@ -173,6 +174,7 @@ def test_stores_detect_a_changed_pack_and_a_lost_manifest(campaign):
     assert str(manifest) in asyncio.run(verify_stored_release(campaign))[0].problems[0]
 
 
+@pytest.mark.slow
 def test_stores_detect_a_wrong_count_in_the_ledger(campaign):
     record = campaign.blocks[0]
     campaign.blocks[0] = replace(record, seal=replace(record.seal, output_row_count=0))
@@ -269,6 +271,7 @@ def test_image_job_that_differs_from_the_plan_fails(plan, tmp_path):
     assert "detector of row" in get_first_problem(WrongDetectors(plan), tmp_path)
 
 
+@pytest.mark.slow
 def test_expansion_that_repeats_a_job_fails_the_recount(plan, tmp_path, monkeypatch):
     expander = PlanExpander(plan)
     graph = plan.graph
@@ -290,6 +293,7 @@ def test_inconsistent_ownership_history_fails(campaign, tmp_path, epoch, message
     assert message in get_first_problem(campaign, tmp_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_metadata", [False, True])
 def test_other_parquet_writer_decides_whether_metadata_exists(campaign, tmp_path, monkeypatch, has_metadata):
     """A build omits _metadata if it stores a column's type otherwise than the workers did."""

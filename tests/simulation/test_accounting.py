@@ -104,6 +104,7 @@ async def test_exclusion_at_a_silent_site_is_unconfirmed(cluster: SimulatedClust
     assert await list_exclusions(cluster) == [{"job_count": 0, "unaffected_job_count": 1}]
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_repeated_submission_with_other_shares_is_refused(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

@@ -61,6 +61,7 @@ async def test_delayed_copies_of_refused_requests_are_refused(cluster):
     assert [(item.name, item.is_pruned) for item in await client.list_campaigns()] == [(CAMPAIGN, False)]
 
 
+@pytest.mark.slow
 @mock.patch("skyledger.protocol.jobs.MAX_QUERY_BLOCKS", 1)
 @simulate_cluster(worker_count=0)
 async def test_refusal_after_a_committed_batch_has_exit_code_1(cluster):
@@ -79,6 +80,7 @@ async def test_refusal_after_a_committed_batch_has_exit_code_1(cluster):
         assert error.value.exit_code == expected_exit_code
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0)
 async def test_refused_supersession_keeps_a_concurrent_pause(cluster):
     await cluster.submit_campaign(site=WESTHAVEN)
@@ -131,6 +133,7 @@ async def test_timeout_during_a_publication_has_exit_code_1(cluster):
     assert error.value.exit_code == 1
 
 
+@pytest.mark.slow
 @simulate_cluster(worker_count=0)
 async def test_refusal_has_exit_code_3_only_if_no_earlier_request_can_publish(cluster):
     async def get_exit_code(reason):

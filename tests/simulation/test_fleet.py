@@ -142,6 +142,7 @@ async def test_a_new_leader_learns_of_a_lease_that_no_poll_lists_yet(cluster: Si
     assert set(cluster.pipeline.start_counts.values()) == {1}
 
 
+@pytest.mark.slow
 @simulate_cluster(**LONG_JOBS)
 async def test_status_answers_within_a_second_while_the_leader_is_silent(cluster: SimulatedCluster) -> None:
     await start_long_job(cluster)

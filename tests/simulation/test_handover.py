@@ -385,6 +385,7 @@ def test_voters_campaign_before_a_node_that_restores_its_spool(monkeypatch):
     run_script(script, worker_count=0)
 
 
+@pytest.mark.slow
 def test_elected_node_that_cannot_restore_its_spool_hands_over(monkeypatch):
     async def script(cluster):
         host = await start_endless_restore(cluster, monkeypatch)

@@ -123,6 +123,7 @@ async def test_transfer_totals_survive_restarts(cluster):
     assert await count_manifest_bytes() >= byte_count
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_status_names_a_certificate_that_only_a_store_sees(cluster):
     expiry = Expiry("worker.crt", 0.0)

@@ -219,6 +219,7 @@ async def test_a_block_lost_while_its_checkpoint_is_in_flight_is_fetched(cluster
     assert cluster.campaign.get_manifest(manifest.block) == manifest
 
 
+@pytest.mark.slow
 @simulate_cluster(policy=NO_FENCING, worker_count=0)
 async def test_a_warm_restart_applies_the_last_entry_of_an_idle_ledger(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

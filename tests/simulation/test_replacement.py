@@ -105,6 +105,7 @@ async def test_two_incarnations_of_a_store_are_never_admitted_together(cluster: 
     assert any(f"the replacement of {host.name}" in text for text in problems)
 
 
+@pytest.mark.slow
 @simulate_cluster(store_count=2, worker_count=0)
 async def test_only_the_incarnation_of_a_removed_store_is_reset(cluster: SimulatedCluster) -> None:
     await asyncio.sleep(3)

@@ -175,6 +175,7 @@ async def test_path_that_is_not_shared_is_never_used(cluster: SimulatedCluster) 
     await cluster.finish_campaign()
 
 
+@pytest.mark.slow
 @simulate_cluster(storage_sites=(LYRA,), worker_count=0)
 async def test_storage_of_a_site_with_files_cannot_change(cluster: SimulatedCluster) -> None:
     await asyncio.sleep(4)
@@ -225,6 +226,7 @@ async def test_direct_read_of_corrupt_bytes_fails_and_the_release_still_verifies
     assert (await verify_stored_release(cluster.operators[LYRA]))[0].problems == []
 
 
+@pytest.mark.slow
 @simulate_cluster(storage_sites=(LYRA,), worker_count=0)
 async def test_corrupt_staged_file_is_not_uploaded(cluster: SimulatedCluster) -> None:
     commit_files, disk = SiteInventory.commit_files, cluster.filesystems[LYRA].disk

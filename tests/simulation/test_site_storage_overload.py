@@ -137,6 +137,7 @@ async def store_files(cluster, file_count):
     return network, client, items
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_file_that_is_always_throttled_is_unreadable_and_fails_no_other(cluster) -> None:
     network, _, items = await store_files(cluster, 3)
@@ -147,6 +148,7 @@ async def test_file_that_is_always_throttled_is_unreadable_and_fails_no_other(cl
     assert (await network.call(STORES[0], CHECK_FILES, files, timeout_s=5)).states == [FileState.HELD] * 3
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_request_repeats_only_its_throttled_reads(cluster) -> None:
     network, _, items = await store_files(cluster, 30)
@@ -184,6 +186,7 @@ async def test_worker_that_is_always_throttled_reads_through_the_stores(cluster)
         assert await asyncio.wait_for(client.read_file(file), 3) == contents
 
 
+@pytest.mark.slow
 @simulate_cluster(**IDLE_SITE)
 async def test_large_write_is_confirmed_although_each_read_is_slow(cluster) -> None:
     network, _, items = await store_files(cluster, 64)

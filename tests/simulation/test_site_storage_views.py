@@ -152,6 +152,7 @@ def test_store_confirms_no_write_after_it_lost_the_mount_that_it_shares_with_the
     run_script()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("store_count", [2, 3])
 def test_store_and_worker_that_switch_to_a_fresh_copy_do_not_confirm_each_other(store_count: int) -> None:
     @simulate_cluster(**AT_LYRA, store_count=store_count, worker_count=0)
@@ -254,6 +255,7 @@ async def test_private_copy_is_not_recorded_before_its_store_has_compared_probes
     assert (await operator.get_status()).sites[LYRA].store_count == 3
 
 
+@pytest.mark.slow
 @simulate_cluster(**AT_LYRA, worker_count=0)
 async def test_write_is_confirmed_by_stores_that_cached_a_failed_lookup(cluster):
     file, contents = make_file(100)

@@ -64,6 +64,7 @@ async def test_publishers_with_different_audit_logs_return_one_release(cluster: 
         assert await publish_release(cluster.operators[NORTHMOOR], CAMPAIGN) == release
 
 
+@pytest.mark.slow
 @simulate_cluster()
 async def test_cancel_needs_confirmation_for_a_campaign_that_the_site_lacks(
     cluster: SimulatedCluster,

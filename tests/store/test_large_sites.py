@@ -35,6 +35,7 @@ def calls(monkeypatch):
     return counts
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_no_store_sends_the_plan_to_more_than_a_few_readers(calls):
     cluster = await start_cluster(store_count=STORE_COUNT, sites=["lyra"])

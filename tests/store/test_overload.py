@@ -75,6 +75,7 @@ async def test_handoff_outlasts_an_overload_of_the_sending_site():
     assert {method for method, store in counts if store.startswith("lyra")} == {FETCH_RANGES}
 
 
+@pytest.mark.slow
 @simulate_test
 async def test_calls_to_failed_stores_stay_within_the_retry_budget():
     cluster = await start_cluster(sites=["lyra"], store_count=24)

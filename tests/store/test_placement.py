@@ -1,5 +1,7 @@
 from collections import Counter
 
+import pytest
+
 from skyledger.config.cluster import ClusterConfig, SiteConfig
 from skyledger.node.reloading import _update_addresses
 from skyledger.protocol.files import FileKind, FileRef
@@ -15,6 +17,7 @@ def get_store_index(store: str) -> int:
     return int(store.rpartition("-")[2])
 
 
+@pytest.mark.slow
 def test_copies_spread_evenly_over_400_stores():
     placement = make_placement(400, 400)
     counts = Counter(

@@ -1,6 +1,8 @@
 import subprocess
 import sys
 
+import pytest
+
 from tests.testbed.process_table import requires_proc
 
 RETRY_SCRIPT = """
@@ -28,6 +30,7 @@ asyncio.run(main())
 """
 
 
+@pytest.mark.slow
 @requires_proc
 def test_buffers_of_failed_calls_do_not_accumulate():
     resident_bytes = list(map(int, subprocess.check_output([sys.executable, "-c", RETRY_SCRIPT]).split()))

@@ -76,6 +76,7 @@ def run_patches(site, jobs_per_lease=30, before_patches=lambda: None):
     uvloop.run(run_campaign())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("max_bytes", [100, 1 << 20])
 def test_leases_share_a_bounded_cache(create_site, monkeypatch, temporary_directory, max_bytes):
     def stack(job):
@@ -140,6 +141,7 @@ def test_function_takes_and_returns_paths(install_pipeline, monkeypatch, min_cac
     assert set(site.seal_block(PATCH_BLOCK)["catalog_row_count"].to_pylist()) == {1}
 
 
+@pytest.mark.slow
 @parametrize_forms
 def test_every_form_can_return_a_path(create_site, tmp_path, wrap, is_batch):
     def calibrate(job):

@@ -244,6 +244,7 @@ def test_input_above_max_file_bytes_fails_the_attempt(install_function, caplog, 
     assert "an input exceeds max_file_bytes = 1" in site.get_failure_messages()[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_drained", [True, False])
 def test_sigterm_uses_an_attempt_unless_the_worker_gets_one_too(install_function, tmp_path, is_drained):
     async def signal_job():
@@ -354,6 +355,7 @@ def assert_program_is_killed_with_its_supervisor(install_function, tmp_path, wra
             assert select.select([process], [], [], 10)[0], f"process {pid} still runs"
 
 
+@pytest.mark.slow
 def test_process_group_of_a_job_is_killed_with_its_supervisor(install_function, tmp_path):
     assert_program_is_killed_with_its_supervisor(install_function, tmp_path, "", 0.2)
 

@@ -79,6 +79,7 @@ def test_unreadable_catalog_of_a_command_fails_the_attempt(
     assert ("TypeError" if has_reader_bug else "'moments' is structured") in site.get_failure_messages()[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("keys", [{}, build_command_keys("truncate -s 20M image")])
 def test_output_that_exceeds_the_memory_of_the_worker_fails_the_attempt(install_function, monkeypatch, keys):
     monkeypatch.setattr(output_memory, "detect_memory_mib", lambda _: 100)

@@ -198,6 +198,7 @@ def test_cancelled_lease_kills_its_processes(install_script, tmp_path, temporary
     assert not site.failures and not site.completions
 
 
+@pytest.mark.slow
 def test_killed_worker_leaves_no_process_and_no_file(tmp_path, temporary_directory):
     program = """if True:
         import asyncio, sys
@@ -299,6 +300,7 @@ def test_batch_that_crashes_is_bisected(install_pipeline):
     assert "signal 11" in list_causes(site)[1] and list_done_detectors(site) == [2]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "keys",
     [

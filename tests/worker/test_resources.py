@@ -62,6 +62,7 @@ def test_jobs_start_when_they_fit_and_do_not_delay_earlier_ones(create_site, lar
     assert [start_times[detector] for detector in list_detectors(site)[:6]] == expected
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("keys", [{}, COMMAND], ids=["function", "command"])
 def test_job_above_its_limit_asks_for_more_memory_and_fails_at_the_maximum(install_pipeline, keys):
     site = install_pipeline(SOURCE, image=keys | {"max_memory_gb": 100 / 1024})

@@ -33,6 +33,7 @@ def program(tmp_path_factory):
     return path
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("upgrade", ["2", None])
 def test_attempt_during_a_reverted_upgrade_is_discarded(install_pipeline, program, upgrade):
     async def revert_upgrade():

@@ -62,6 +62,7 @@ def disk(monkeypatch):
     return disk
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("slot_count", "lease_count"), [(1, 1), (1, 7), (4, 3)])
 def test_space_is_bounded_by_the_slots_and_they_stay_busy(create_site, disk, slot_count, lease_count):
     async def stack(job):

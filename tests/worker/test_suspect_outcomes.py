@@ -33,6 +33,7 @@ def test_free_space_is_checked_before_the_files_of_a_job_are_removed(install_fun
     assert_job_is_returned(site, caplog, "is full")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_command", [False, True])
 def test_success_does_not_count_if_tmpdir_was_full_meanwhile(
     install_function, caplog, monkeypatch, tmp_path_factory, is_command
@@ -80,6 +81,7 @@ def test_output_that_max_file_bytes_truncated_fails_the_attempt(install_function
     assert "exceeds max_file_bytes = 5000" in site.get_failure_messages()[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("body", "keys"),
     [
@@ -146,6 +148,7 @@ def test_signalled_function_without_subprocesses_finishes(install_function):
     assert_jobs_succeed(install_function("os.kill(os.getppid(), 15); os.kill(os.getpid(), 15)"), 1)
 
 
+@pytest.mark.slow
 def test_background_writer_of_a_command_finishes_its_output(install_function):
     script = "touch mask; exec 3> image; echo pixels > >(sleep 0.5; cat >&3)"
     assert_jobs_succeed(site := install_function("pass", function=None, command=("bash", "-c", script)), 1)
@@ -162,6 +165,7 @@ def test_background_writer_that_does_not_finish_fails_the_attempt(install_functi
     )
 
 
+@pytest.mark.slow
 def test_sleep_that_inherited_an_output_is_no_writer(install_function):
     assert_jobs_succeed(install_function("pass", **build_command_keys("exec 3> image; (sleep 100 &)")), 1)
 
@@ -207,6 +211,7 @@ def test_group_signal_counts_although_python_does_not_handle_it(install_function
     assert not site.list_done_jobs() and "SIGTERM reached" in site.get_failure_messages()[0]
 
 
+@pytest.mark.slow
 def test_function_has_no_child_process_that_it_did_not_start(install_function):
     body = """
         subprocess.Popen(["true"])

@@ -38,6 +38,7 @@ def test_job_that_loads_uncovered_code_fails_by_name(install_function, statement
     assert names_infrastructure_fault(message)  # The policy must not exclude the job.
 
 
+@pytest.mark.slow
 def test_import_that_loads_uncovered_code_is_a_problem_of_the_worker(install_pipeline):
     async def wait_for_load():
         async with site.start_worker(1):
@@ -57,6 +58,7 @@ def test_job_loads_declared_code_and_its_own_scripts(install_function, tmp_path,
     assert_jobs_succeed(install_function(body, header=HEADER, files=("band_r.py",)), 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("argument", ["{row.step}", "{job_file}"])
 @pytest.mark.parametrize("files", [(), ("band_r.py",)])
 def test_script_that_a_row_names_must_be_declared(install_function, tmp_path, argument, files):

@@ -119,6 +119,7 @@ def test_excluded_lease_is_recorded_without_reading_inputs(create_site, block):
     assert not any(read.file.kind is FileKind.INPUT for read in site.reads)
 
 
+@pytest.mark.slow
 def test_drain_reports_running_jobs_and_gives_back_the_others(install_pipeline):
     async def drain_worker():
         drain = asyncio.Event()
