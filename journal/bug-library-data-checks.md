@@ -47,9 +47,12 @@ These were known issues. No tester has checked the fixes.
 | An overwrite with equal size and modification time was missed (a regression of the fix for hard links) | It leaves the same metadata as a link | The file is hashed once for each new ctime, and compared with the load's hash | `test_overwrite_with_equal_size_and_times_is_a_change` |
 | A data directory that appeared during a load was missed | Only files were compared with the load's start | It is new if it has an uncovered data file, and that file was written or the directory renamed since | `test_data_directory_that_is_added_during_the_measurement_is_new` and the next |
 | A new `tmpl_2026_01.txt` was missed | Any 8 characters after `tmp` meant `tempfile` | A word must end after them | `test_new_template_is_distinguished_from_a_temporary_file` |
+| A new table beside those in a RECORD was missed | Only uncovered files were compared with it | An imported distribution's package is searched like one without a RECORD, except for pip's `~` backups | `test_new_data_file_in_a_distributions_package_marks_results` |
 | Two threads could each create an inotify dispatcher (a lead from reading) | `functools.cache` has no lock | The import creates it | `test_concurrent_threads_share_one_inotify_dispatcher` |
 
 **Cost.** While jobs hard-link a data file, each check reads it, which delays completions. When an installer links a library into another environment, one check reads all its files.
+With astropy, pandas and scipy, a periodic check searches 160 directories, and takes 3.8 instead of 2.5 ms.
+Jobs that download files like an installed package's own data into it now refuse the release, unless `unchecked_inputs` lists the directory.
 
 **Open** (`tests/known_bugs/test_software.py`).
 
@@ -60,6 +63,8 @@ These were known issues. No tester has checked the fixes.
   Comparing only contents would miss a table that is swapped by a rename and restored, which mixes results.
 - A new data file that resembles no other is missed. Counting every suffix failed two tests of correct use, in which a job writes a JSON file or reads a WAL database.
   Only the library knows whether a new file is an input.
+- A new data file of a distribution that the stage does not import itself is missed. Searching all distributions detected it, but took 1,285 directories and 20 instead of 9 ms for each periodic check with astropy and pandas.
+  It is also no whole fix: their digests cover only the files in RECORD, so results from after the next load would still mix with earlier ones.
 - `tmpl_galaxy.txt` is missed, because `tempfile` can generate exactly that name. One in about 120 of its names starts with the word `tmpl`, so counting those would refuse releases.
 - Without inotify, readers of a WAL database in a directory of `files` discard every attempt. Attributing each change of that directory to readers fixed it,
   but failed `test_sqlite_reader_is_no_change_and_hides_none`: a file that existed briefly was missed, which mixes results. Both leave the same timestamps.

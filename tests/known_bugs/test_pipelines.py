@@ -29,6 +29,20 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(instal
     assert read_reported_packs(site) == b""
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="3.4: the kernel discards an ignored signal")
+def test_partial_output_does_not_count_if_an_ignored_signal_is_sent_by_pid(install_function):
+    program = (
+        "import os, signal; signal.signal(15, signal.SIG_DFL); os.write(1, b'first half,'); "
+        "os.kill(os.getppid(), 15); os.kill(os.getpid(), 15); os.write(1, b'second half')"
+    )
+    body = f"""
+        result = subprocess.run([sys.executable, "-c", {program!r}], stdout=subprocess.PIPE)
+        return {{"image": result.stdout, "mask": b""}}"""
+    header = "import signal, sys\nsignal.signal(signal.SIGTERM, signal.SIG_IGN)"
+    run_jobs(site := install_function(body, header=header), 1)
+    assert read_reported_packs(site) == b""
+
+
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="3.6: commands are parsed, not watched")
 @pytest.mark.parametrize(
     "source",

@@ -4,7 +4,7 @@ import os
 
 import pytest
 from skyledger.pipeline.wal_databases import ReaderMonitor
-from tests.pipeline.test_environment import FUNCTION, SHELL, Installation
+from tests.pipeline.test_environment import FUNCTION, SHELL, Installation, build_stage_file
 from tests.pipeline.test_software_changes import (
     add_and_remove_files,
     create_wal_database,
@@ -88,10 +88,12 @@ def test_temporary_hard_link_to_an_executable_data_file_is_no_change(tmp_path, m
     assert not environment.detect_change()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a distribution's digest covers its RECORD")
-def test_new_data_file_beside_those_of_a_record_is_a_change(tmp_path, monkeypatch):
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the files in its RECORD are covered")
+def test_new_data_file_of_an_indirect_dependency_is_a_change(tmp_path, monkeypatch):
     installation = Installation(tmp_path, monkeypatch)
     install_table(installation, has_record=True)
+    installation.install_distribution("fit", {"fit.py": "import gains"}, "Requires-Dist: gains")
+    installation.write_files(build_stage_file("import fit"))
     environment = installation.measure_stage(FUNCTION)
     installation.write_files({"lib/gains/data/2026.txt": "2"})
     assert environment.detect_change()

@@ -354,6 +354,26 @@ def test_new_version_of_a_data_file_marks_results_unless_it_is_unchecked(install
     assert (environment.changed_path, environment.get_recorded_digest()) == (None, "changed")
 
 
+@pytest.mark.parametrize(
+    ("name", "is_change"),
+    [
+        ("gains/data/2026.txt", True),
+        ("gains/data-2026/table.txt", True),
+        ("gains/data/cache.txt", False),
+        ("gains/~ata/table.txt", False),
+        ("gains/__pycache__/values.cpython-311.pyc", False),
+        ("other/table.txt", False),
+    ],
+)
+def test_new_data_file_in_a_distributions_package_marks_results(installation, name, is_change):
+    install_table(installation, has_record=True)
+    environment = installation.measure_stage(FUNCTION)
+    unchecked = installation.measure_stage(FUNCTION | {"unchecked_inputs": [f"{installation.root}/lib"]})
+    installation.write_files({f"lib/{name}": "2"})
+    assert environment.detect_change() == is_change and not unchecked.detect_change()
+    assert environment.changed_path is None
+
+
 def test_logs_and_temporary_files_in_a_library_are_no_change(installation):
     files = dict.fromkeys(["lib/gains/LICENSE", "lib/gains/1.log"], "")
     installation.write_files(build_stage_file("import gains") | files)

@@ -199,6 +199,13 @@ def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Env
 def _measure_stage(
     spec: PipelineSpec, stage_name: str, directory: Path | None, index: SoftwareIndex, started_at_ns: int
 ) -> Environment:
+    def select_checked_files(groups: Mapping[str, list[SoftwareFile]]) -> dict[str, list[SoftwareFile]]:
+        return {
+            path: [file for file in files if not _is_unchecked_data(file, is_unchecked)]
+            for path, files in groups.items()
+            if not (stage.environment and _SYSTEM_SOFTWARE.match(path))
+        }
+
     stage = spec.stages[stage_name]
     is_unchecked = build_unchecked_filter(stage, directory)
     labels, groups = _read_declaration(stage.environment, directory) if stage.environment else ([], [])
@@ -208,12 +215,9 @@ def _measure_stage(
     try:
         finder = _find_software(spec, stage_name, directory, index, searches)
         data_labels, data_names = _describe_data(spec, stage_name, directory, finder)
-        software = {
-            path: [file for file in files if not _is_unchecked_data(file, is_unchecked)]
-            for path, files in finder.groups.items()
-            if not (stage.environment and _SYSTEM_SOFTWARE.match(path))
-        }
-        data_searches = iterate_data_searches(software, is_unchecked, started_at_ns)
+        software = select_checked_files(finder.groups)
+        packages = select_checked_files(finder.installed_packages)
+        data_searches = iterate_data_searches(software | packages, is_unchecked, started_at_ns)
         environment = Environment(
             [*labels, *finder.labels], [*groups, *software.values()], data_labels, searches, data_searches
         )

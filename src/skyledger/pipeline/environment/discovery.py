@@ -67,6 +67,8 @@ class SoftwareFinder:
     ) -> None:
         self.labels: set[str] = set()  # The versions of the interpreters.
         self.groups: dict[str, list[SoftwareFile]] = {}  # By the path of a program or library.
+        # By directory, the files of each distribution's package whose additions `groups` would cover.
+        self.installed_packages: dict[str, list[SoftwareFile]] = {}
         self.variable_names: set[str] = set()  # The covered software may read these environment variables.
         self.lookups = Lookups(working_directories={directory.absolute()} if directory else set())
         with contextlib.suppress(FileNotFoundError):
@@ -359,6 +361,7 @@ class SoftwareFinder:
             return
         files = self._index.list_library_files(library, name)
         if owners:  # Only the files that were added after the installation are not yet covered.
+            self.installed_packages[str(library)] = list(map(_classify_file, files))
             recorded = {file.path for owner in owners for file in self.groups[str(owner.record.parent)]}
             files = [file for file in files if file.path not in recorded]
         elif is_own:  # The package's other modules may belong to the other stage.

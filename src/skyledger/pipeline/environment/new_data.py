@@ -83,8 +83,9 @@ class _LibraryData:
         )
 
     def list_new_names(self, directory: Path) -> list[str]:
+        """Omit hidden entries, and those that pip has renamed with the prefix `~` before their removal."""
         names = set(list_names(directory)) - self.entry_names[directory]
-        return [name for name in names if not name.startswith(".")]
+        return [name for name in names if not name.startswith((".", "~"))]
 
     def is_new_data(self, path: Path) -> bool:
         if path.name.endswith("-wal"):
