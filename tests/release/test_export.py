@@ -2,7 +2,9 @@ import asyncio
 import contextlib
 import errno
 import json
+import os
 import shutil
+import stat
 import subprocess
 from functools import partial
 from types import SimpleNamespace
@@ -179,3 +181,14 @@ def test_mount_point_is_refused_before_anything_is_copied(campaign, tmp_path, mo
         campaign.publish_and_export(volume)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["mounts", "volume"]
     assert (campaign.publish_and_export(volume / "release") / "release.json").exists()
+
+
+def test_empty_output_directory_keeps_its_permissions(campaign, tmp_path):
+    (directory := tmp_path / "embargoed").mkdir()
+    owner = (4321, 4322) if os.geteuid() == 0 else (os.geteuid(), os.getegid())
+    os.chown(directory, *owner)
+    directory.chmod(0o2750)
+    campaign.publish_and_export(directory)
+    status = directory.stat()
+    assert (status.st_uid, status.st_gid, stat.S_IMODE(status.st_mode)) == (*owner, 0o2750)
+    assert (directory / "release.json").stat().st_gid == owner[1]

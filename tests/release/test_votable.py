@@ -1,7 +1,9 @@
 import io
 import math
+from xml.etree import ElementTree
 
 import pyarrow as pa
+import pytest
 from astropy.io import votable
 
 from skyledger.release.serve.blocks import build_blocks
@@ -46,3 +48,11 @@ def test_astropy_reads_every_kind_of_column():
         TEXT: [TEXT, "\ufffd"],
     }
     assert columns[TEXT].description == TEXT
+
+
+@pytest.mark.parametrize("value_type", [pa.timestamp("us"), pa.timestamp("us", "UTC"), pa.date64()], ids=str)
+def test_time_beyond_the_calendar_is_well_formed_and_not_another_date(value_type):
+    table = pa.table({"valid_until": pa.array([2**63 - 1, 0, None]).view(value_type)})
+    reply = b"".join(encode_table(encode_header("dr1", list(table.schema)), [build_blocks(table, [0])]))
+    largest, epoch, null = (cell.text for cell in ElementTree.fromstring(reply).findall(".//{*}TD"))
+    assert (str(2**63 - 1) in largest, epoch[:10], null) == (True, "1970-01-01", None)

@@ -72,6 +72,7 @@ async def export_release(
         if await asyncio.to_thread(_is_exported, output_directory, summary.root_digest):
             return summary
         with contextlib.closing(StagingDirectory(output_directory.resolve())) as staging:
+            staging.copy_permissions()
             exporter = Exporter(
                 collection, plan.graph.shard_count, encoder, staging, open_client, stale_sites
             )

@@ -10,7 +10,7 @@ import uuid
 from pathlib import Path
 
 from skyledger.system.disk import Buffer
-from skyledger.system.errors import SkyledgerError
+from skyledger.system.errors import InputError, SkyledgerError
 
 
 class StagingDirectory:
@@ -39,6 +39,26 @@ class StagingDirectory:
             self._remove_directory(directory)
         self.path = self._parent / uuid.uuid4().hex
         self.path.mkdir()
+
+    def copy_permissions(self) -> None:
+        """Take the group, mode and ACLs of an existing target, which `commit` replaces. Root takes its owner.
+
+        Call this first, so that the files inherit them and are never readable by others.
+        """
+        if not self._target.exists():
+            return
+        status = self._target.stat()
+        for name in ("system.posix_acl_access", "system.posix_acl_default"):  # Inherited from the parent.
+            with contextlib.suppress(OSError):  # It is absent, or the file system has no ACLs.
+                os.removexattr(self.path, name)
+        try:
+            os.chown(self.path, status.st_uid if os.geteuid() == 0 else -1, status.st_gid)
+            shutil.copystat(self._target, self.path)
+        except OSError as error:
+            raise InputError(
+                f"cannot keep the group and permissions of output directory {self._target} "
+                f"({error.strerror}); pass a directory below it, such as {self._target / 'release'}"
+            ) from error
 
     def write_file(self, relative_path: str, contents: Buffer, *, append: bool = False) -> None:
         self._create_directory(os.path.dirname(relative_path))

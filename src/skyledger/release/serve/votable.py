@@ -114,14 +114,25 @@ def _is_float_list(column_type: pa.DataType) -> bool:
 
 def _format_values(values: pa.Array) -> pa.StringArray:
     value_type = values.type
-    if pa.types.is_integer(value_type) or pa.types.is_temporal(value_type):
+    if pa.types.is_integer(value_type):
         return values.cast(pa.string())
+    if pa.types.is_temporal(value_type):
+        return _format_times(values)
     if pa.types.is_floating(value_type) or pa.types.is_boolean(value_type):
         # The digits of a float64, because the standard declares `ra` and `dec` as that.
         texts = (values if pa.types.is_boolean(value_type) else values.cast(pa.float64())).cast(pa.string())
         return pc.coalesce(_VOTABLE_SPELLINGS.take(pc.index_in(texts, _ARROW_SPELLINGS)), texts)
     format_value = _format_array if _is_float_list(value_type) else _format_text
     return _build_strings(map(format_value, values.cast(_replace_temporal_types(value_type)).to_pylist()))
+
+
+def _format_times(values: pa.Array) -> pa.StringArray:
+    """Beyond the year 32767, Arrow writes `<value out of range: N>`, or with a time zone a wrong date."""
+    texts = values.cast(pa.string())
+    if pa.types.is_timestamp(values.type) and values.type.tz:
+        naive_texts = values.view(pa.timestamp(values.type.unit)).cast(pa.string())
+        texts = pc.if_else(pc.starts_with(naive_texts, "<"), naive_texts, texts)
+    return pc.replace_substring(texts, "<", "&lt;")
 
 
 def _replace_temporal_types(value_type: pa.DataType) -> pa.DataType:
