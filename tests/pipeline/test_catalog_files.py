@@ -66,6 +66,7 @@ def test_csv_text_column_with_a_declared_type_is_not_parsed_as_numbers(tmp_path)
     [
         (["9223372036854775809", "1"], [2**63 + 1, 1]),
         (["+1", "NULL"], [1, None]),
+        (["1", "<NA>"], [1, None]),
         (["\N{MINUS SIGN}1"], [-1]),
         (["1", "1e3"], [1.0, 1000.0]),
         (["007", "12"], ["007", "12"]),

@@ -23,7 +23,7 @@ ValueT = TypeVar("ValueT")
 _SCAN_ROWS = 1 << 14
 _NON_TEXT_TYPES = {type(None), bool, int, float, datetime}
 _UNIT_SUFFIX = re.compile(r"[(\[]([^()\[\]]*)[)\]]$")
-NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "-", "--"))
+NULL_TEXTS = frozenset(("", "nan", "null", "na", "n/a", "#n/a", "<na>", "-", "--"))
 SODIUM_SYMBOL = "Na"  # A band or an element, unlike `NA` and `na`.
 # How a Virtual Observatory service marks an incomplete result.
 _INCOMPLETE_STATUS = re.compile(r"QUERY_STATUS\W+(?:value\W+)?(OVERFLOW|ERROR)", re.IGNORECASE)
