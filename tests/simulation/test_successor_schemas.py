@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from skyledger.config.campaign import Policy
 from skyledger.config.reuse import RerunConfig
 from skyledger.protocol.control import PrepareSupersession, UpdatePipeline
 from skyledger.protocol.records import MoveReason
@@ -13,7 +14,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.reusing import Reuser
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN
 from tests.simulation.successors import build_variant_plan, submit_plan
 from tests.simulation.test_successors import (
     FAST,
@@ -70,6 +71,16 @@ async def test_new_environment_can_change_the_schema(cluster: SimulatedCluster) 
     await cluster.wait_for_acceptance()
     campaigns = cluster.find_leader(LYRA).node.registry.ledger.campaigns
     assert campaigns["b"].catalog_schema not in (None, campaigns["a"].catalog_schema)
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST | {"slot_count": 1, "pipeline": {"job_seconds": 0.3}}, shares=ONLY_LYRA)
+async def test_max_unaccepted_jobs_does_not_delay_a_new_schema(cluster: SimulatedCluster) -> None:
+    plan = await start_first_campaign(cluster)
+    add_catalog_column(cluster)
+    cluster.pipeline.describe_environment = lambda *_: "new"
+    await submit_plan(cluster, "b", plan, reuse_from="a", policy=Policy(max_unaccepted_jobs=1))
+    await cluster.wait_for_acceptance()
 
 
 @pytest.mark.slow

@@ -82,7 +82,11 @@ class RunQueue:
 
     def update_throttle(self, *, can_checkpoint: bool) -> None:
         """Apply `max_unaccepted_jobs`, unless no checkpoint can lower the number of unaccepted jobs."""
-        self._is_throttled = can_checkpoint and self._campaign.exceeds_unaccepted_limit()
+        campaign, ledger = self._campaign, self._campaign.ledger
+        self._is_throttled = can_checkpoint and campaign.exceeds_unaccepted_limit()
+        if self._is_throttled and ledger.spec.reuse and ledger.catalog_schema is None:
+            # R17.5: a sealed shard waits for a schema, which waits for the inputs of the unmatched shards.
+            self._is_throttled = campaign.find_sealed_schema() is None
 
     def find_shard_awaited_for_space(self) -> int | None:
         """Return the shard that must be accepted before the next block is opened, if space is low.
