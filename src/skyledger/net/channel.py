@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 BACKOFF_RANGE_S = (0.05, 0.15)
 OVERLOAD_BACKOFF_RANGE_S = (4.0, 32.0)  # Even a refused dial costs both sides CPU time.
 RELAY_DELAY_TICKS = 3  # How long the direct dial runs alone.
+# Added to a caller's wait for a dial to another site. TCP and TLS take two round trips of up to 1.4 s.
+REMOTE_DIAL_TICKS = RELAY_DELAY_TICKS + 1
 DIAL_IDLE_TIMEOUT_S = 5.0  # A failing dial is retried for this long after the channel's last use.
 MAX_BACKLOG_MESSAGES = 4096
 MAX_BACKLOG_AGE_S = 3.0
@@ -127,7 +129,7 @@ class Channel:
         """The dial outlives a caller's timeout, so even a very slow one serves a later call."""
         timeout_ticks = self._health.get_timeout_ticks(get_time())
         if self._fallback_site or self._via_site:
-            timeout_ticks += RELAY_DELAY_TICKS
+            timeout_ticks += REMOTE_DIAL_TICKS
         dial_ended, silence = self._dial_ended, liveness.SilenceCounter(get_time())
         while silence.count_tick(get_time(), self._health.busy_at) <= timeout_ticks:
             self.used_at = get_time()
