@@ -12,3 +12,4 @@ Starting 189 children took 22 s, so the slot times differed. With few jobs unfin
 **Cost.** At the end of a stage, a real straggler's first copy starts up to a quarter of the percentile later.
 
 On one core both runs then had 189 starts. They failed the test's next assertion, which needs all jobs to start within the 20 s before the first fault.
+The last start came after 11.4 s at a load average of about 140 on 32 cores, and after 22.6 s, which failed, at about 250. The test's timing is unchanged.
