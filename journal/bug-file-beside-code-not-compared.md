@@ -49,3 +49,19 @@ A tester's lead was also right: `printf -v SELF %s "$0"` was taken for a message
 - **Open** (`tests/known_bugs/test_pipelines.py`). A root that arrives as a function's argument, or a whole name that is read from a file, is missed.
   Taking every unknown root for the code's directory was rejected without a trial: `directory / f"{name}.csv"` is how jobs name outputs, and covering all files beside the code
   includes the campaign files that each successor changes. Only watching a job's reads would close the gap; `bug-code-outside-digest.md` says why commands are not watched.
+
+With the source of the commit before that fix, its 18 cases of coverage fail. Its four cases of omission pass, as they should.
+
+## Other notations
+
+An independent tester (a model) of clients reused stale results through `HERE.parent`, `os.pardir`, `cd`, `sys.argv[0]`, `"%s/name" % HERE`, a wildcard,
+a path over two literals or with a space, a path after an option in a variable, and a program in a string with a tab.
+
+- **Cause.** A name counted only if a regular expression recognized its context in the source text, and any other notation omitted it.
+- **Fix.** A file that code names in its directory, or in a parent within the pipeline's, counts without any use of the code's location.
+  Absolute paths come from the values of strings and from whole shell words (`environment/literal_paths.py`), also in variables. No string is skipped for its characters.
+  Directories and computed names still need a recognized location, since `work / "data"` would otherwise cover a cluster's data. More forms of it are recognized, and parents are counted across assignments.
+- **Tests.** `test_digest_covers_a_path_in_any_notation`, the two after it, and the cases `command with a tab` and `spawned program` in `test_environment.py`.
+- **Cost.** A change to a file beside the code that only has the name of a job's own file reruns the stage, as does one under `/scratch/job*` for `/scratch/job$ID`. The digests of `examples/swarp` are unchanged.
+- **Open** (`tests/known_bugs/test_pipelines.py`). A path inside an undeclared settings file is missed. Time ran out, and no fix was tried: such a file may be a list of a survey's images, or name outputs.
+  The tester's leads on `.pyx` modules and on paths in `bytes` literals were not examined.

@@ -76,6 +76,14 @@ def test_digest_covers_a_file_beside_the_code_however_its_path_is_computed(tmp_p
     installation.check_coverage(FUNCTION, "pipeline/g.fits")
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an undeclared file is hashed, not parsed")
+def test_digest_covers_a_path_in_an_undeclared_settings_file(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files({"settings/default.sex": "FLAG_IMAGE ROOT/flags.fits", "flags.fits": "1"})
+    stage = FUNCTION | {"parameters": {"settings": f"{tmp_path}/settings/default.sex"}}
+    installation.check_coverage(stage, "flags.fits")
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a credential is recognized by its name")
 def test_digest_covers_a_setting_with_the_name_of_a_credential(tmp_path, monkeypatch):
     installation, digests = Installation(tmp_path, monkeypatch), set()
@@ -106,3 +114,16 @@ def test_digest_omits_a_directory_with_the_name_of_a_jobs_own(tmp_path, monkeypa
     digest = installation.measure_stage(WRAPPER).digest
     installation.write_files({"data/ledger": "22"})
     assert installation.measure_stage(WRAPPER).digest == digest
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a shell script needs neither suffix nor header"
+)
+def test_executable_log_without_a_suffix_is_no_software(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    source = "import subprocess; open('ROOT/run/history', 'a')"
+    installation.write_files(build_stage_file(source) | {"run/history": ""})
+    (tmp_path / "run/history").chmod(0o755)
+    environment = installation.measure_stage(FUNCTION)
+    installation.edit_file("run/history")
+    assert not environment.detect_change()

@@ -407,3 +407,67 @@ def test_digest_omits_a_directory_that_is_joined_to_another_root(installation, s
     digest = installation.measure_stage(stage).digest
     installation.write_files({"pipeline/data/ledger": "22"})
     assert installation.measure_stage(stage).digest == digest != ""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("stage", "source", "name"),
+    [
+        (FUNCTION, "open(\n 'ROOT/flats/'\n 'g.txt'\n)", "flats/g.txt"),
+        (FUNCTION, "print('FILTER\\tROOT/flats/g.txt')", "flats/g.txt"),
+        (FUNCTION, "os.system('cp ' + 'ROOT/flats/g.txt ' + name)", "flats/g.txt"),
+        (FUNCTION, "open(f'ROOT/flats/flat{band}.txt')", "flats/flatg.txt"),
+        (WRAPPER, 'tool "ROOT/run 7/g.txt"', "run 7/g.txt"),
+        (WRAPPER, "tool ROOT/band=g/g.txt", "band=g/g.txt"),
+        (WRAPPER, "tool ROOT/flats/default*", "flats/default.sex"),
+        (WRAPPER, "tool ROOT/flats/flat$BAND.txt", "flats/flatg.txt"),
+        (WRAPPER, "tool -cROOT/flats/default.sex", "flats/default.sex"),
+        (FUNCTION, "Path(__file__).with_suffix('.yaml')", "pipeline/stage.yaml"),
+        (WRAPPER, "tool $TOOL_OPTIONS", "flats/default.sex"),
+        (WRAPPER, 'HERE=$(dirname "$0"); tool "$HERE"/default.*', "pipeline/default.sex"),
+        (WRAPPER, 'HERE=$(dirname "$0"); tool "$HERE"/sex/default.{sex,nnw}', "pipeline/sex/default.sex"),
+        (WRAPPER, 'HERE=$(dirname "$0"); tool "$HERE/flat$BAND.txt"', "pipeline/flatg.txt"),
+        (WRAPPER, 'cd "$(dirname "$0")/.."\ntool flats/g.txt', "flats/g.txt"),
+        (FUNCTION, "os.path.join(find_directory(), 'g.txt')", "pipeline/g.txt"),
+        (FUNCTION, "os.path.join(os.path.dirname(sys.argv[0]), 'flats', name)", "pipeline/flats/g.txt"),
+        (FUNCTION, "HERE = sys.path[0]\nf'{HERE}/{band}.txt'", "pipeline/g.txt"),
+        (FUNCTION, "Path(inspect.getfile(run)).parent / 'flats' / name", "pipeline/flats/g.txt"),
+        (FUNCTION, "HERE = Path(__file__).parent\nHERE.parent / 'flats' / name", "flats/g.txt"),
+        (FUNCTION, "HERE = dirname(__file__)\njoin(HERE, os.pardir, 'flats', 'g.txt')", "flats/g.txt"),
+        (FUNCTION, "HERE = dirname(__file__)\n'%s/g.txt' % HERE", "pipeline/g.txt"),
+    ],
+)
+def test_digest_covers_a_path_in_any_notation(installation, monkeypatch, stage, source, name):
+    monkeypatch.setenv("TOOL_OPTIONS", f"-c {installation.root}/flats/default.sex")
+    build_file = build_stage_file if stage is FUNCTION else build_wrapper_file
+    installation.write_files(build_file(source) | {name: "1"})
+    installation.check_coverage(stage, name)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("stage", "source", "name"),
+    [
+        (FUNCTION, "print(f'usage: {sys.argv[0]}', work / 'data' / name)", "pipeline/data/ledger"),
+        (FUNCTION, "HERE = Path(__file__).parent\nwork.parent / 'data' / name", "data/ledger"),
+        (FUNCTION, "HERE = Path(__file__).parent\nHERE / '../flats', work / 'data'", "data/ledger"),
+        (FUNCTION, "'''Tested on ROOT/data.'''", "data/ledger"),
+        (FUNCTION, "open(prefix +\n 'ROOT/data'), open('%sROOT/data' % prefix)", "data/ledger"),
+        (WRAPPER, 'tool "$PREFIX"ROOT/data', "data/ledger"),
+        (WRAPPER, "tool  # Tested on ROOT/data", "data/ledger"),
+        (WRAPPER, 'HERE=$(dirname "$0"); tool > "$HERE/logs/job$1.txt"', "pipeline/logs/job1.txt"),
+    ],
+)
+def test_digest_omits_a_path_that_no_job_reads(installation, stage, source, name):
+    installation.write_files((build_stage_file if stage is FUNCTION else build_wrapper_file)(source))
+    installation.write_files({name: "1"})
+    digest = installation.measure_stage(stage).digest
+    installation.edit_file(name)
+    assert installation.measure_stage(stage).digest == digest != ""
+
+
+def test_digest_omits_a_jobs_temporary_file(installation):
+    installation.write_files(build_wrapper_file("tool > /tmp/skyledgerjob$$"))
+    digest = installation.measure_stage(WRAPPER).digest
+    with tempfile.NamedTemporaryFile(prefix="skyledgerjob", dir="/tmp"):
+        assert installation.measure_stage(WRAPPER).digest == digest != ""

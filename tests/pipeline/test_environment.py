@@ -103,6 +103,8 @@ CASES = {
         | {"lib/gains/__init__.py": "from .values import *", LIBRARY: "os.system('tool')"},
         "bin/tool",
     ),
+    "command with a tab": (FUNCTION, build_stage_file("os.system('tool | cut -d\\t')"), "bin/tool"),
+    "spawned program": (FUNCTION, build_stage_file("os.spawnlp(os.P_WAIT, 'tool', 'tool')"), "bin/tool"),
     "data file": (FUNCTION, build_stage_file("import gains"), "lib/gains/data/table.txt"),
     "new file": (FUNCTION, build_stage_file("import gains"), "lib/gains/data/more.txt"),
     "resource": (

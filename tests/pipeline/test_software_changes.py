@@ -540,3 +540,16 @@ def test_executable_data_files_are_searched_but_not_programs(installation, name,
     assert not environment.detect_change()
     installation.write_files({f"lib/gains/{name}": "2"})
     assert environment.detect_change() == is_change
+
+
+@pytest.mark.parametrize("expression", ["'ROOT/run', 'jobs.log'", "'ROOT/run/jobs.log'"])
+@pytest.mark.parametrize(("text", "is_program"), [("started", False), ("#!/bin/sh", True)])
+def test_executable_log_is_software_only_with_a_program_header(installation, expression, text, is_program):
+    installation.write_files(build_stage_file(f"import subprocess\nos.path.join({expression})"))
+    installation.write_files({"run/notes.md": ""})
+    for _ in range(2):  # A job creates the file, and another one rewrites it.
+        environment = installation.measure_stage(FUNCTION)
+        with (path := installation.root / "run/jobs.log").open("a") as file:
+            file.write(f"{text}\n")
+        path.chmod(0o755)
+        assert environment.detect_change() == is_program

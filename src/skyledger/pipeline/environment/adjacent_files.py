@@ -52,6 +52,10 @@ def find_adjacent_paths(
     joined_paths |= {word.rstrip("/") for word in words if word.endswith("/")}
     joined_paths |= {f"{word}*" for word in words if "/" in word and word.endswith(("-", "_"))}
     patterns = set[str]().union(*(found.name_patterns for _, found in sources))
+    # Code has many ways to find its location, so a file that it names counts without evidence of one.
+    code_words = setting_words.union(*(found.words for _, found in sources if found.is_code))
+    for root in _list_code_directories(sources, pipeline_directory) - roots:
+        names |= {path: path.name for path in _iterate_named_files(root, code_words)}
     for root in roots:
         names |= {path: path.name for path in _iterate_named_files(root, words)}
         names |= {Path(os.path.normpath(root / pattern)): pattern for pattern in patterns}
@@ -63,6 +67,17 @@ def find_adjacent_paths(
             if exists and not has_code:
                 names[path] = path.name
     return names
+
+
+def _list_code_directories(
+    sources: Iterable[tuple[Path, References]], pipeline_directory: Path | None
+) -> set[Path]:
+    """Return the directories of the code in `sources`, and their parents up to `pipeline_directory`."""
+    directories = {parent for parent, found in sources if found.is_code}
+    parents = {parent for directory in directories for parent in directory.parents}
+    return directories | {
+        item for item in parents if pipeline_directory and item.is_relative_to(pipeline_directory)
+    }
 
 
 def _iterate_named_files(root: Path, words: set[str]) -> Iterator[Path]:
@@ -82,7 +97,8 @@ def uses_script_path(text: str) -> bool:
 
 def list_script_paths(text: str) -> set[str]:
     """Return the paths that follow a shell script's directory, as in `$(dirname "$0")/flats`."""
-    return set(re.findall(rf"""(?:{_build_root_pattern(text)})"?/([\w./+@-]+)""", text))
+    matches = re.findall(rf"""(?:{_build_root_pattern(text)})"?/([\w./+@-]+)("?[*?\[{{])?""", text)
+    return {f"{path}*" if wildcard and not path.endswith("/") else path for path, wildcard in matches}
 
 
 def list_script_patterns(text: str) -> set[str]:

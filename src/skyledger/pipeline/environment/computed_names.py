@@ -11,10 +11,47 @@ _NAME_LITERAL = re.compile(r"""["'][^"']*\w[^"']*["']""")
 _PLACEHOLDER = re.compile(r"\{[^{}]*\}|%(?:\(\w+\))?[\d.]*[sdf]")
 _SHELL_WORD = re.compile(r"""(?:\$\([^()]*\)|[^\s;&|<>()=,])+""")
 _SHELL_EXPANSION = re.compile(r"\$\([^()]*\)|\$\{[^{}]*\}|\$\w+")
-_COMPUTED_PATH = re.compile(rf"{_LOCATION}/((?:\.\./)*\*[\w*./+@-]*)")
+_COMPUTED_PATH = re.compile(rf"{_LOCATION}/((?:\.\./)*[\w.+@-]*\*[\w*./+@-]*)")
 _COMPUTED_FILE_NAME = re.compile(r"[\w*.+@-]*\*[\w*.+@-]*\.[A-Za-z]\w*")
 _CAMPAIGN_TABLE = re.compile(rb"^\[pipeline[.\]]", re.MULTILINE)
+# A usage message has `sys.argv[0]` too, but does not treat it as a path.
+_OWN_PATH = re.compile(
+    r"\b__spec__\.origin|\b(?:inspect\.)?get(?:abs|source)?file(?=\()|\bco_filename\b"
+    r"|(?:(?<=Path\()|(?<=dirname\()|(?<=abspath\()|(?<=realpath\())(?:sys\.)?argv\[0\]"
+)
+_OWN_DIRECTORY = re.compile(r"\bsys\.path\[0\](?! *=[^=])")
+_PARENT_STEP = re.compile(
+    r"""\.parent\b|\bdirname\b|\bpardir\b|%/\*|\.parents\[(\d)|(?<=[/"'])\.\.(?![.\w]|/[\w$%{*])"""
+)
 MAX_CAMPAIGN_BYTES = 1 << 20
+
+
+def normalize_own_path(source: str) -> str:
+    """Return `source` with `__file__` in place of the other expressions for a module's location."""
+    return _OWN_DIRECTORY.sub("dirname(__file__)", _OWN_PATH.sub("__file__", source))
+
+
+def count_ancestors(text: str, location_names: Collection[str]) -> int:
+    """Return how many levels `text` ascends from its directory, also through `location_names`."""
+    levels = dict.fromkeys(location_names, 1) | {"__file__": 0, "$0": 0, "BASH_SOURCE": 0}
+    highest_level = 1
+    for line in text.splitlines():
+        assignment = _ASSIGNMENT.match(line)
+        words = re.findall(r"\$0|\w+", assignment[2] if assignment else line.replace("${0", "$0"))
+        if starts := [levels[word] for word in words if word in levels]:
+            level = max(starts) + sum(int(index or 0) + 1 for index in _PARENT_STEP.findall(line))
+            highest_level = max(level, highest_level)
+            if assignment and assignment[1] in location_names:
+                levels[assignment[1]] = level
+    return highest_level - 1
+
+
+def join_format_strings(nodes: Iterable[ast.AST]) -> str:
+    """Return the left operands of `%` without their placeholders, so that "%s/flat" has no word `s/flat`."""
+    operands = (node.left for node in nodes if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Mod))
+    return _PLACEHOLDER.sub(
+        " ", " ".join(str(node.value) for node in operands if isinstance(node, ast.Constant))
+    )
 
 
 def read_location_names(paths: Iterable[Path]) -> set[str]:
@@ -22,7 +59,7 @@ def read_location_names(paths: Iterable[Path]) -> set[str]:
     assignments = [
         (name, set(re.findall(r"\w+", value)))
         for path in paths
-        for name, value in _ASSIGNMENT.findall(path.read_text(errors="replace"))
+        for name, value in _ASSIGNMENT.findall(normalize_own_path(path.read_text(errors="replace")))
         if not _NAME_LITERAL.search(value)  # Such a value is a path in the directory.
     ]
     names = {"__file__"}

@@ -8,6 +8,7 @@ import os
 import re
 import stat
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import replace
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -26,13 +27,18 @@ from skyledger.pipeline.environment.adjacent_files import (
     uses_script_path,
 )
 from skyledger.pipeline.environment.computed_names import (
+    count_ancestors,
     is_campaign_file,
+    join_format_strings,
     list_python_patterns,
+    normalize_own_path,
     read_location_names,
 )
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
+from skyledger.pipeline.environment.literal_paths import PATH, list_python_paths, list_shell_paths
 from skyledger.pipeline.environment.mounts import read_mount
+from skyledger.pipeline.environment.programs import is_code_file
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.selectable_scripts import list_selectable_scripts
 from skyledger.pipeline.imports import parse_nodes
@@ -49,8 +55,6 @@ _SYSTEM_PATH = re.compile(
 )
 # Jobs write these, so they would change the digest in every campaign.
 _OUTPUT_NAME = re.compile(r"(?<![a-z])(log|out|output|tmp|temp)(s|dir|file)?(?![a-z])", re.IGNORECASE)
-# Matches a path, with any expression that it continues, as in f"{root}/data" and root + "/data".
-_PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w./+@~-]*)""")
 # Precedes a path inside a value, as in `@/list`, `-c/file` and `--flats=/a,/b`.
 _PATH_PREFIX = re.compile(r"(?:^-\w|[@=,:]|file://)(?=~?/[^/])")
 _PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
@@ -103,7 +107,7 @@ class DataFinder:
         """Return lines for the digest, by named path. Raises `OpaqueEnvironmentError`."""
         self._credential_paths |= _find_credential_paths(variables)
         values = {
-            name: value.split(os.pathsep)
+            name: [*value.split(os.pathsep), *list_shell_paths(value)]
             for name, value in variables.items()
             if not _OUTPUT_NAME.search(name)
         }
@@ -209,12 +213,12 @@ def _parse_file(path: Path, constants: dict[str, str], location_names: set[str])
     if "\0" in (text := path.read_text(errors="replace")):
         return References()
     if path.suffix != ".py":
-        return _parse_text(text)
+        return replace(_parse_text(text), is_code=is_code_file(path) or text.startswith("#!"))
     constants, location_names = (
         constants | read_constants([path]),
         location_names | read_location_names([path]),
     )
-    return _parse_text(text, path, constants, location_names)
+    return replace(_parse_text(text, path, constants, location_names), is_code=True)
 
 
 def _parse_text(
@@ -228,13 +232,23 @@ def _parse_text(
         references.parse_python_file(python_path, "") if python_path else references.parse_shell_text(text)
     )
     text = os.path.expanduser("~").join(re.split(r"\$HOME\b|\$\{HOME\}", text))
-    absolute_paths = {path for prefix, path in _PATH.findall(text) if not prefix}
+    absolute_paths = {path for prefix, path in PATH.findall(text) if not prefix}
     words = found.words | {word[1:] for word in found.words if word.startswith("@/")}
     found.words = {word if word in absolute_paths else word.lstrip("~/") for word in words}
-    nodes = parse_nodes(python_path.read_bytes()) if python_path else ()
+    nodes: Collection[ast.AST] = ()
+    if python_path:
+        # Latin-1 preserves the bytes of any encoding.
+        source = normalize_own_path(python_path.read_bytes().decode("latin-1"))
+        nodes, text = parse_nodes(source.encode("latin-1")), normalize_own_path(text)
+        found.uses_own_path = "__file__" in text
+        if found.uses_own_path:  # As in `Path(__file__).with_suffix(".yaml")`.
+            found.words |= {python_path.stem + word for word in found.words if word.startswith(".")}
+        found.words |= {word.lstrip("~/") for word in references.list_words(join_format_strings(nodes))}
     found.joined_paths = list_joined_paths(nodes, constants or {})
     found.name_patterns = list_python_patterns(nodes, constants or {}, location_names)
-    found.ancestor_count = max(map(_count_ancestors, text.splitlines()), default=0)
+    found.ancestor_count = max(
+        [count_ancestors(text, location_names), *map(_count_ancestors, text.splitlines())]
+    )
     if not python_path and uses_script_path(text):
         found.uses_own_path, found.joined_paths = True, list_script_paths(text)
         found.name_patterns = list_script_patterns(text)
@@ -242,8 +256,9 @@ def _parse_text(
     for node in nodes:
         match node:  # A word ends at a character such as "=", but the path in a string constant does not.
             case ast.Constant(str(value)) if value.startswith(("/", "~/")) and value.isprintable():
-                if (start := _PATH.match(value)) and start[2] in found.words:
+                if (start := PATH.match(value)) and start[2] in found.words:
                     found.words.add(value)
+    found.words |= list_python_paths(nodes) if python_path else list_shell_paths(text)
     return found
 
 

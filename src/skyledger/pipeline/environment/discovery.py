@@ -23,7 +23,13 @@ from skyledger.pipeline.environment.libraries import (
     SoftwareFile,
 )
 from skyledger.pipeline.environment.mounts import check_mounts, read_mount
-from skyledger.pipeline.environment.programs import ProgramIndex, is_code_file, is_data_file
+from skyledger.pipeline.environment.programs import (
+    ProgramIndex,
+    is_code_file,
+    is_data_file,
+    is_executable_program,
+    is_program_file,
+)
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.searches import Lookups
 from skyledger.pipeline.environment.selectable_scripts import list_selectable_scripts
@@ -237,7 +243,7 @@ class SoftwareFinder:
             words = [word for word in found.words if self._mark_visited("word", word, key)]
             paths = self._find_programs(words, directory)
             for item, word in product(self._search_directories, words):
-                if "/" not in word and os.access(item / word, os.X_OK):
+                if "/" not in word and is_executable_program(item / word):
                     paths.append(item / word)
             for path in paths:
                 self._add_program(path)
@@ -249,7 +255,7 @@ class SoftwareFinder:
     def _find_programs(self, words: Collection[str], directory: Path | None) -> list[Path]:
         self.lookups.program_words.update(words)
         self.lookups.program_paths.update(paths := self._list_paths(words, directory))
-        return [*filter(is_code_file, paths), *self._programs.find_files(words)]
+        return [*filter(is_program_file, paths), *self._programs.find_files(words)]
 
     def _find_joined_paths(self, sources: list[tuple[Path | None, References]]) -> list[Path]:
         """Return the programs whose directory is one word, and whose name is another."""

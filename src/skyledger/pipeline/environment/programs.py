@@ -15,6 +15,7 @@ from skyledger.system.process import select_job_overrides
 MAX_LISTED_ENTRIES = 2_000  # A larger directory holds data.
 _CODE_SUFFIXES = (".py", ".sh", ".bash", ".csh", ".pl", ".R", ".jl", ".awk", ".jar", ".so")
 _IMPORTABLE_SUFFIXES = (".pyc", ".zip", ".egg", ".whl")
+_LOG_SUFFIXES = (".log", ".out", ".err", ".txt", ".csv", ".tsv", ".json", ".jsonl", ".lock", ".pid")
 _LIBRARY_DIRECTORIES = (
     f"{sys.prefix}/lib",
     "/usr/local/lib",
@@ -54,12 +55,30 @@ class ProgramIndex:
         for directory in (root, root / "bin") if "bin" in self._list_entries(root) else (root,):
             paths = [directory / name for name in self._list_entries(directory) & names]
             if paths and os.path.realpath(directory) not in map(os.path.realpath, self.directories):
-                yield from (path for path in paths if path.is_file() and os.access(path, os.X_OK))
+                yield from filter(is_executable_program, paths)
 
 
 def is_code_file(path: Path) -> bool:
     """Other files may be logs or outputs, which would change the digest in every campaign."""
     return os.path.isfile(path) and (path.suffix in _CODE_SUFFIXES or os.access(path, os.X_OK))
+
+
+def is_executable_program(path: Path) -> bool:
+    return os.path.isfile(path) and os.access(path, os.X_OK) and not _is_log_file(path)
+
+
+def is_program_file(path: Path) -> bool:
+    """Whether a job that names `path` may run or load it."""
+    return is_code_file(path) and not _is_log_file(path)
+
+
+def _is_log_file(path: Path) -> bool:
+    """`os.open` creates a file with execute bits by default, so the mode does not identify a program."""
+    if path.suffix not in _LOG_SUFFIXES:
+        return False
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        return not file.read(4).startswith((b"#!", b"\x7fELF"))
+    return True
 
 
 def is_data_file(path: Path) -> bool:

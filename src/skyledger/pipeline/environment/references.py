@@ -5,7 +5,6 @@ import re
 from dataclasses import dataclass, field
 from pathlib import Path
 from string import Template
-from typing import TypeGuard
 
 from skyledger.pipeline.environment.variables import find_variable_names, select_substituted_variables
 from skyledger.pipeline.generated_scripts import remove_comments
@@ -29,7 +28,8 @@ _LAUNCHER = re.compile(
     re.MULTILINE,
 )
 _EXECUTES_FILES = re.compile(
-    r"subprocess|ctypes|runpy|from_file_location|\b(?:system|popen|dlopen|exec(?:[lv]p?e?)?|posix_spawnp?)\("
+    r"subprocess|ctypes|runpy|from_file_location"
+    r"|\b(?:system|popen|dlopen|exec(?:[lv]p?e?)?|spawn[lv]p?e?|posix_spawnp?)\("
 )
 _LOADING_CALLS = (
     "subprocess",
@@ -58,6 +58,7 @@ class References:
     words: set[str] = field(default_factory=set)  # Each may name a program, a file or a directory.
     sourced_words: set[str] = field(default_factory=set)  # Each may name a file that a shell executes.
     variable_names: set[str] = field(default_factory=set)
+    is_code: bool = False  # Otherwise the source is a settings or data file.
     executes_files: bool = False  # The code may start a program, or load code by its path.
     computes_imports: bool = False
     changes_search_path: bool = False
@@ -106,7 +107,7 @@ def parse_python_file(path: Path, package: str) -> References:
     docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
     constants = [node.value for node in nodes if isinstance(node, ast.Constant) and node not in docstrings]
     # A string may name the environment variable that holds a path.
-    strings = " ".join(f"{item} {variables.get(item, '')}" for item in constants if _is_printable_text(item))
+    strings = " ".join(f"{item} {variables.get(item, '')}" for item in constants if isinstance(item, str))
     programs = "".join(f"{program}\n" for program in _LITERAL_PROGRAM.findall(text))
     return References(
         modules={*imports, *_MODULE_OPTION.findall(strings)},
@@ -147,10 +148,6 @@ def _substitute_variables(text: str) -> str:
 
 def _find_library_names(text: str) -> set[str]:
     return {f"lib{name}.so" for name in _SHORT_LIBRARY_NAME.findall(text)}
-
-
-def _is_printable_text(value: object) -> TypeGuard[str]:
-    return isinstance(value, str) and value.replace("\n", "").isprintable()
 
 
 def _find_imports(pattern: re.Pattern[str], text: str) -> set[str]:

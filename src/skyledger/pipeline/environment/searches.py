@@ -11,7 +11,13 @@ from functools import partial
 from pathlib import Path
 
 from skyledger.pipeline.environment.mounts import MountTimeoutError, read_mount
-from skyledger.pipeline.environment.programs import build_name_filter, is_code_file, list_entries, list_names
+from skyledger.pipeline.environment.programs import (
+    build_name_filter,
+    is_executable_program,
+    is_program_file,
+    list_entries,
+    list_names,
+)
 from skyledger.pipeline.environment.removals import RemovalWatch
 from skyledger.system.file_versions import FileVersion, read_file_version
 from skyledger.system.inotify import EntryEvent
@@ -92,10 +98,10 @@ class Lookups:
                 yield DirectorySearch(
                     directory,
                     lambda path: list_entries(path) & self.joined_names,
-                    _is_executable,
+                    is_executable_program,
                     is_named=True,
                 )
-        yield from _group_paths(self.program_paths, is_code_file)
+        yield from _group_paths(self.program_paths, is_program_file)
         yield from _group_paths(self.sourced_paths, os.path.isfile)
 
     def _is_installation(self, directory: Path) -> bool:

@@ -1,0 +1,63 @@
+"""Extracts whole absolute paths from strings and shell words, which may contain any character."""
+
+import ast
+import re
+from collections.abc import Collection, Iterator
+
+from skyledger.pipeline.generated_scripts import remove_comments
+
+# Matches a path, with any expression that it continues, as in f"{root}/data" and root + "/data".
+PATH = re.compile(r"""([\w})*]["']?(?<![\s(\[,=][rf]["'])|\+\s*f?["'])?(~?/[\w./+@~-]*)""")
+_SHELL_PATH = re.compile(
+    r"""(?:(?<![^\s=(<])|(?<=\s-[A-Za-z]))(?:"(/[^"\n]*)"|'(/[^'\n]*)'|(~?/[^\s;&|<>()"'`]*))"""
+)
+# A name that a job completes in a temporary directory, such as `/tmp/job$$`, is no input.
+_TEMPORARY_NAME = re.compile(r"((/var)?/tmp|/dev/shm)?/[^/]*[{%*?$]")
+
+
+def list_shell_paths(text: str) -> set[str]:
+    """Return the words of `text` that start with a slash, with their wildcards and without their quotes."""
+    paths = map("".join, _SHELL_PATH.findall(remove_comments(text)))
+    return {path for path in paths if not _TEMPORARY_NAME.match(path)}
+
+
+def list_python_paths(nodes: Collection[ast.AST]) -> set[str]:
+    """Return the paths in the strings' values, which escapes and line breaks hide in the source."""
+    paths: set[str] = set()
+    for text in _iterate_strings(nodes):
+        paths |= list_shell_paths(text) | {path for prefix, path in PATH.findall(text) if not prefix}
+    return paths
+
+
+def _iterate_strings(nodes: Collection[ast.AST]) -> Iterator[str]:
+    """Yield each string or concatenation, except docstrings."""
+    skipped_nodes: set[ast.AST] = set()
+    for node in nodes:
+        if isinstance(node, ast.Expr):
+            skipped_nodes.add(node.value)
+        skipped_nodes.update(_list_parts(node))
+    for node in nodes:
+        if node not in skipped_nodes and (isinstance(node, ast.Constant) or _list_parts(node)):
+            yield _render_string(node)
+
+
+def _list_parts(node: ast.AST) -> list[ast.expr]:
+    match node:
+        case ast.JoinedStr(parts):
+            return parts
+        case ast.BinOp(left, ast.Add(), right):
+            return [left, right]
+    return []
+
+
+def _render_string(node: ast.AST) -> str:
+    """Return the text of `node`, with `{}` for each computed part."""
+    texts, pending_nodes = [], [node]
+    while pending_nodes:
+        if parts := _list_parts(node := pending_nodes.pop()):
+            pending_nodes += reversed(parts)
+        else:
+            texts.append(
+                node.value if isinstance(node, ast.Constant) and isinstance(node.value, str) else "{}"
+            )
+    return "".join(texts)
