@@ -59,9 +59,10 @@ a path over two literals or with a space, a path after an option in a variable, 
 
 - **Cause.** A name counted only if a regular expression recognized its context in the source text, and any other notation omitted it.
 - **Fix.** A file that code names in its directory, or in a parent within the pipeline's, counts without any use of the code's location.
-  Absolute paths come from the values of strings and from whole shell words (`environment/literal_paths.py`), also in variables. No string is skipped for its characters.
+  Absolute paths come from the values of strings and from whole shell words (`environment/literal_paths.py`), also in variables. No string is skipped for its characters. An imported `.pyx` module counts too.
   Directories and computed names still need a recognized location, since `work / "data"` would otherwise cover a cluster's data. More forms of it are recognized, and parents are counted across assignments.
 - **Tests.** `test_digest_covers_a_path_in_any_notation`, the two after it, and the cases `command with a tab` and `spawned program` in `test_environment.py`.
 - **Cost.** A change to a file beside the code that only has the name of a job's own file reruns the stage, as does one under `/scratch/job*` for `/scratch/job$ID`. The digests of `examples/swarp` are unchanged.
 - **Open** (`tests/known_bugs/test_pipelines.py`). A path inside an undeclared settings file is missed. Time ran out, and no fix was tried: such a file may be a list of a survey's images, or name outputs.
-  The tester's leads on `.pyx` modules and on paths in `bytes` literals were not examined.
+  The same holds for an unquoted path with a space in a listed settings file, and for an input with an output's name, such as `obs_log.csv`.
+  Counting such names would rerun every stage that writes a log.

@@ -84,6 +84,14 @@ def test_digest_covers_a_path_in_an_undeclared_settings_file(tmp_path, monkeypat
     installation.check_coverage(stage, "flags.fits")
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a name or a space decides what an input is")
+@pytest.mark.parametrize("name", ["flats/obs_log.csv", "run 7/g.txt"])
+def test_digest_covers_any_path_in_a_listed_settings_file(tmp_path, monkeypatch, name):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files({"pipeline/settings.yaml": f"table: ROOT/{name}", name: "1"})
+    installation.check_coverage({"command": ["tool", "{pipeline}/settings.yaml"]}, name)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a credential is recognized by its name")
 def test_digest_covers_a_setting_with_the_name_of_a_credential(tmp_path, monkeypatch):
     installation, digests = Installation(tmp_path, monkeypatch), set()

@@ -241,6 +241,7 @@ def _parse_text(
         source = normalize_own_path(python_path.read_bytes().decode("latin-1"))
         nodes, text = parse_nodes(source.encode("latin-1")), normalize_own_path(text)
         found.uses_own_path = "__file__" in text
+        found.words |= {f"{name.replace('.', '/')}.pyx" for name in found.modules}  # For `pyximport`.
         if found.uses_own_path:  # As in `Path(__file__).with_suffix(".yaml")`.
             found.words |= {python_path.stem + word for word in found.words if word.startswith(".")}
         found.words |= {word.lstrip("~/") for word in references.list_words(join_format_strings(nodes))}

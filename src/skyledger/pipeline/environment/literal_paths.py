@@ -1,6 +1,7 @@
 """Extracts whole absolute paths from strings and shell words, which may contain any character."""
 
 import ast
+import os
 import re
 from collections.abc import Collection, Iterator
 
@@ -56,8 +57,8 @@ def _render_string(node: ast.AST) -> str:
     while pending_nodes:
         if parts := _list_parts(node := pending_nodes.pop()):
             pending_nodes += reversed(parts)
+        elif isinstance(node, ast.Constant) and isinstance(node.value, str | bytes):
+            texts.append(os.fsdecode(node.value))
         else:
-            texts.append(
-                node.value if isinstance(node, ast.Constant) and isinstance(node.value, str) else "{}"
-            )
+            texts.append("{}")
     return "".join(texts)
