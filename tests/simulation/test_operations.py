@@ -43,6 +43,18 @@ async def test_a_drain_repeats_no_job_and_frees_the_site(cluster: SimulatedClust
 
 
 @pytest.mark.slow
+@simulate_cluster(shares=(1, 0, 0))
+async def test_a_drained_site_gets_no_block_even_if_it_has_the_only_share(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    await drain_site(cluster, LYRA)
+    cluster.destroy_site(LYRA)
+    await cluster.submit_campaign("dr2", WESTHAVEN)
+    assert {record.owner for record in cluster.campaign.records.values()} == {WESTHAVEN, NORTHMOOR}
+    await cluster.finish_campaign()
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("remedy", ["worker", "fence"])
 def test_a_drain_without_workers_waits_for_a_worker_or_a_fence(remedy: str) -> None:
     @simulate_cluster(policy=Policy(fence_after_s=15), pipeline={"job_seconds": 1})

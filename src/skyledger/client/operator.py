@@ -68,11 +68,9 @@ def get_operator_name() -> str:
 
 def _select_shares(shares: dict[str, float], graph: BlockGraph, status: Status) -> dict[str, float]:
     """Leave out the sites that are drained or fenced, unless some job can run nowhere else."""
-    selected = {
-        name: share
-        for name, share in shares.items()
-        if share and not (status.sites[name].drain or status.sites[name].fenced)
-    }
+    serving_sites = [name for name, site in status.sites.items() if not (site.drain or site.fenced)]
+    selected = {name: share for name, share in shares.items() if share and name in serving_sites}
+    selected = selected or dict.fromkeys(serving_sites, 1.0)  # Reassignment would give them every block.
     return selected if selected and not any(map(selected.keys().isdisjoint, graph.site_sets)) else shares
 
 
