@@ -59,6 +59,19 @@ def test_missing_certificate_is_reissued_for_the_existing_key(run_init, tmp_path
     assert read_files(tmp_path, "*.key") == keys
 
 
+def test_upgrade_issues_a_missing_certificate_on_a_machine_without_nodes(
+    run_init, run_command, cluster_path, tmp_path
+):
+    run_init()
+    (path := tmp_path / "certificates/lyra/reader.crt").unlink()
+    with (
+        mock.patch("skyledger.cli.cluster_upgrade.list_local_hosts", return_value=[]),
+        mock.patch("skyledger.cli.cluster_upgrade._commit_version", return_value=4),
+    ):
+        run_command("cluster", "upgrade", "--cluster", cluster_path)
+    assert path.exists()
+
+
 def test_renewal_reports_a_key_that_it_had_to_create(run_init, tmp_path):
     run_init()
     paths = [tmp_path / f"certificates/lyra/store.{suffix}" for suffix in ("crt", "key")]

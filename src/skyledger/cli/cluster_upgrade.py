@@ -1,6 +1,7 @@
 """`skyledger cluster upgrade`."""
 
 import socket
+import sys
 from pathlib import Path
 
 from skyledger.cli.cluster_up import DataDirectoryOption, HostsOption
@@ -14,12 +15,12 @@ from skyledger.cli.common import (
     run_coroutine,
 )
 from skyledger.client.upgrade import commit_cluster_version
-from skyledger.config.cluster import ClusterConfig, Node, load_cluster
+from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
 from skyledger.deploy.assignment import list_local_hosts, select_hosts
 from skyledger.deploy.control import ControlRequest, call_supervisor
 from skyledger.deploy.upgrade import needs_stamp, stamp_directories
 from skyledger.net.certificates import create_certificates
-from skyledger.net.tls import AUTHORITY, get_key_path
+from skyledger.net.tls import AUTHORITY, get_certificate_path, get_key_path
 from skyledger.system.errors import InputError, SkyledgerError
 
 CONNECT_TIMEOUT_S = 2.0
@@ -52,6 +53,8 @@ def upgrade_cluster(
             "stopped; run `skyledger cluster down` first"
         )
     else:
+        if not hosts:  # The cluster file need not name the CA's machine.
+            _issue_missing_certificates(cluster, cluster_path.parent)
         version = run_coroutine(_commit_version(cluster, cluster_path.parent, site))
     if as_json:
         print_json({"stamped": stamped_nodes, "cluster_version": version})
@@ -77,5 +80,8 @@ def _is_listening(node: Node) -> bool:
 
 def _issue_missing_certificates(cluster: ClusterConfig, directory: Path) -> None:
     """A later build may have more roles."""
-    if sites := [site for site in cluster.sites if get_key_path(directory, site, AUTHORITY).exists()]:
-        create_certificates(cluster, directory, sites)
+    for site in cluster.sites:
+        is_complete = all(get_certificate_path(directory, site, role).exists() for role in Role)
+        if not is_complete and get_key_path(directory, site, AUTHORITY).exists():
+            for path in create_certificates(cluster, directory, [site]):
+                print(f"created {path}", file=sys.stderr)
