@@ -11,6 +11,7 @@ from skyledger.ledger.machine import LedgerMachine
 from skyledger.ledger.server import LedgerServer
 from skyledger.net.rpc import Identity, Network
 from skyledger.node.leadership import LeadershipMonitor, register_leadership_handlers
+from skyledger.node.rejoin import RejoinMonitor
 from skyledger.protocol.deployment import GET_INCARNATION
 from skyledger.protocol.leadership import CHECK_ELECTION
 from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
@@ -93,8 +94,18 @@ class RegistryNode:
         )
         spool_directory = SpoolDirectory(self._disk_monitor.disk, runtime_disk)
         self._spool = RowSpool(name, network, spool_directory, self.registry_group, self.registry)
+        self._rejoin_monitor = RejoinMonitor(
+            network, self.registry_group.peers, self.ledger_group, self.ledger, self.registry
+        )
         self._registry_server = RegistryServer(
-            name, cluster, network, self.registry_group, self.registry, self.ledger, self._spool
+            name,
+            cluster,
+            network,
+            self.registry_group,
+            self.registry,
+            self.ledger,
+            self._spool,
+            lambda: self._rejoin_monitor.is_rejoining,
         )
         self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
         self._leadership_monitors = [
@@ -116,12 +127,22 @@ class RegistryNode:
         self._disk_monitor.listeners.append(propagate_failure)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._disk_monitor.run())
-            tasks.create_task(self._run_registry_group())
-            for part in (self.ledger_group, self._spool, self._registry_server, self._ledger_server):
+            tasks.create_task(self._run_groups())
+            for part in (self._spool, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
             for monitor in self._leadership_monitors:
                 tasks.create_task(monitor.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
+
+    async def _run_groups(self) -> None:
+        # The restore of a site marks only the ledger's directory, but rolls back both groups.
+        if is_ledger_blank := await asyncio.to_thread(self.ledger_group.read_blank_flag):
+            for group in (self.registry_group, self.ledger_group):
+                group.adopt_incarnation()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._rejoin_monitor.run(is_ledger_blank=is_ledger_blank))
+            tasks.create_task(self._run_registry_group())
+            tasks.create_task(self.ledger_group.run())
 
     async def _run_registry_group(self) -> None:
         await self._spool.recover_files()
@@ -138,6 +159,7 @@ class RegistryNode:
             disk_failure=self._get_disk_failure(),
             restore_failure=self._spool.describe_restore_failure(),
             is_restoring=self._spool.is_restoring(),
+            is_rejoining=self._rejoin_monitor.is_rejoining,
         )
 
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:

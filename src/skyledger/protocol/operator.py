@@ -179,6 +179,7 @@ class NodeStatus(msgspec.Struct):
     disk_failure: str | None = None
     restore_failure: str | None = None  # Why its spool lacks files.
     is_restoring: bool = False
+    is_rejoining: bool = False  # A restore may have removed decisions from its site's copy of the ledger.
 
 
 class CampaignOutline(Message, frozen=True):

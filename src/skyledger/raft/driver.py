@@ -82,6 +82,12 @@ class Driver:
     def discard_nonce(self) -> None:
         self._storage.discard_nonce()
 
+    def read_blank_flag(self) -> bool:
+        return self._storage.read_blank_flag()
+
+    def adopt_incarnation(self) -> None:
+        self._storage.min_incarnation = self._incarnation
+
     def notify_change(self) -> None:
         """Schedule sending the core's output and testing the predicates of `wait_until`."""
         self._changed.set()

@@ -118,6 +118,11 @@ class RaftGroup(Generic[ResultT]):
         return self._driver.core.state.status is Status.VOTER
 
     @property
+    def has_applied_own_nonce(self) -> bool:
+        """Whether the state machine reflects every entry that was committed before this nonce was drawn."""
+        return self._driver.core.has_own_nonce(self.applied_index)
+
+    @property
     def peers(self) -> list[str]:
         return self._driver.core.state.peers
 
@@ -155,6 +160,14 @@ class RaftGroup(Generic[ResultT]):
     def discard_nonce(self) -> None:
         """Call before `run` if data outside the log is lost, so that it is restored (R12.8). It blocks."""
         self._driver.discard_nonce()
+
+    def read_blank_flag(self) -> bool:
+        """Return whether the directory is marked as blank, or missing. Call before `run`. It blocks."""
+        return self._driver.read_blank_flag()
+
+    def adopt_incarnation(self) -> None:
+        """Call before `run` if the directory may be the backup of a machine that this one has replaced."""
+        self._driver.adopt_incarnation()
 
     def set_disk_failure(self, failure: str | None) -> None:
         """A leader steps down only if its followers outpace its own write, so an idle one starts a write."""
@@ -304,7 +317,7 @@ class RaftGroup(Generic[ResultT]):
 
     async def _allow_promotion(self, restore_data: Service | None) -> None:
         if restore_data and not self.is_voter:
-            await self._driver.wait_until(lambda: self._driver.core.has_own_nonce(self.applied_index))
+            await self._driver.wait_until(lambda: self.has_applied_own_nonce)
             await restore_data()
         self._driver.core.may_promote = True
         self._driver.notify_change()

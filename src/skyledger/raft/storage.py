@@ -47,6 +47,7 @@ class Segment(NamedTuple):
 
 class LogStorage:
     def __init__(self, disk: Disk, runtime_disk: Disk, name: str, segment_bytes: int) -> None:
+        self.min_incarnation = 0  # `recover_state` raises a used directory's incarnation to this.
         self._directory = GroupDirectory(disk, name)
         self._runtime_disk = runtime_disk
         self._runtime_path = get_runtime_path(name)
@@ -78,11 +79,13 @@ class LogStorage:
                     self._track_frame(frame)
             self._snapshot_index = log.snapshot.index
             # R12.6: a used directory keeps its incarnation, even if its machine gets a newer cluster file.
-            if last_nonce := log.last_frame.record.nonce:
+            last_nonce = log.last_frame.record.nonce
+            is_successor = get_incarnation(last_nonce) < self.min_incarnation
+            if last_nonce and not is_successor:
                 new_nonce = build_nonce(get_incarnation(last_nonce), new_nonce)
             nonce, status = new_nonce, Status.BLANK if self._is_blank else Status.RECOVERING
             runtime = self._read_runtime_record()
-            if runtime is not None and self._is_disk_current(runtime, log.last_frame):
+            if runtime is not None and not is_successor and self._is_disk_current(runtime, log.last_frame):
                 nonce, status = runtime.nonce, runtime.status
             last = log.last_frame.record
             return RecoveredState(
@@ -120,6 +123,10 @@ class LogStorage:
     def discard_nonce(self) -> None:
         """Make the next `recover_state` a cold start."""
         self._runtime_disk.remove_file(self._runtime_path)
+
+    def read_blank_flag(self) -> bool:
+        directory = self._directory
+        return directory.name not in directory.disk.list_directory("") or directory.is_blank()
 
     def set_blank(self) -> None:
         """Durably record that this node has lost data. Call it after `close`."""

@@ -50,6 +50,7 @@ class RegistryServer:
         machine: RegistryMachine,
         ledger_replica: LedgerMachine,
         spool: RowSpool,
+        is_rejoining: Callable[[], bool] = lambda: False,
     ) -> None:
         self._node = node
         self._cluster = cluster
@@ -58,6 +59,7 @@ class RegistryServer:
         self._machine = machine
         self._ledger_replica = ledger_replica
         self._spool = spool
+        self._is_rejoining = is_rejoining
         self._started_at = get_time()
         self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
@@ -116,6 +118,7 @@ class RegistryServer:
                 stores,
                 self._started_at,
                 tasks,
+                is_rejoining=self._is_rejoining,
             )
             if context.is_current:
                 with network.busy_marker:

@@ -44,6 +44,8 @@ class LeaderContext:
     stores: StoreClient
     node_started_at: float
     tasks: asyncio.TaskGroup
+    # Whether a restore may have removed an exclusion, a pause or a fence from the site's copy of the ledger.
+    is_rejoining: Callable[[], bool] = lambda: False
     # Each is called for every site report, about five times per second.
     problem_sources: list[Callable[[], Iterable[Problem]]] = field(default_factory=list)
 

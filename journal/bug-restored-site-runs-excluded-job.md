@@ -1,0 +1,14 @@
+# A restored site ran a job whose exclusion was confirmed
+
+**Found by** an independent tester (a model) of the operator's tools. A site was backed up, one of its jobs was excluded, and the site was restored by the runbook while another site was off. The job ran, and the release had its result.
+
+**Cause.** The runbook marks only the ledger's group. The site's registry elected a leader, which leased jobs from the backup's copy of the ledger. A later pause, fence or pipeline update was missed in the same way.
+
+**Fix.** A node whose ledger directory is blank at its start is *rejoining* (`node/rejoin.py`), and as a leader it neither leases jobs nor reuses results. That ends once the site's copy has every decision that preceded the start,
+or once a node of the site says that it is not rejoining. The second condition keeps a cut-off site working under a leader with a new disk (P3). Waiting for a confirmed read of the ledger would have stopped that site.
+
+**Tests.** `tests/simulation/test_site_restore.py`.
+
+**Cost.** A restored site starts no job until both other sites have been up once. A node's status has one more field.
+
+A node that restarts after its ledger replica has caught up no longer counts as rejoining. As a leader, it copies the decisions at the start of its term, so they precede new results in the log.

@@ -1,0 +1,77 @@
+"""The runbook's restore of one site, and the blank nodes that resemble it."""
+
+import asyncio
+
+import pytest
+
+from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
+from skyledger.raft.nonces import get_incarnation
+from tests.simulation.scripting import count_done_jobs, simulate_cluster
+from tests.simulation.settings import LYRA, ONLY_LYRA
+
+pytestmark = pytest.mark.slow
+
+
+def restart_as_restored(hosts, *, reboot=True):
+    for host in hosts:
+        host.kill(reboot=reboot)
+    for host in hosts:
+        host.disk.remove_file("ledger/initialized")
+        host.disk.sync_directory("ledger")
+        host.start()
+
+
+async def submit_and_isolate(cluster):
+    await cluster.submit_campaign()
+    await asyncio.sleep(3)
+    cluster.isolate_site(LYRA)
+    return cluster.list_hosts(LYRA, Role.REGISTRY)
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_restored_site_starts_no_job_until_it_has_rejoined_the_ledger(cluster):
+    hosts = await submit_and_isolate(cluster)
+    restart_as_restored(hosts)
+    cluster.add_worker(LYRA, 2)
+    await asyncio.sleep(15)
+    assert cluster.find_leader(LYRA) and not cluster.pipeline.start_counts
+    cluster.heal_site(LYRA)
+    await cluster.finish_campaign()
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_cut_off_site_works_after_a_reboot_under_a_leader_with_a_blank_ledger(cluster):
+    blank_host, *others = await submit_and_isolate(cluster)
+    for host in others:
+        host.kill(reboot=True)
+        host.start()
+    restart_as_restored([blank_host])
+    await asyncio.sleep(5)
+    while (leader := cluster.find_leader(LYRA)) is not blank_host:
+        leader.kill()
+        await asyncio.sleep(3)
+        leader.start()
+        await asyncio.sleep(3)
+    cluster.add_worker(LYRA, 2)
+    await cluster.wait_until(lambda: count_done_jobs(cluster, LYRA), "lyra has done a job")
+    assert cluster.find_leader(LYRA) is blank_host and not blank_host.node.ledger_group.is_voter
+
+
+@simulate_cluster(worker_count=0)
+async def test_only_a_restored_directory_takes_its_incarnation_from_the_cluster_file(cluster):
+    def list_incarnations():
+        groups = [group for host in hosts for group in (host.node.registry_group, host.node.ledger_group)]
+        return [get_incarnation(group.nonce) for group in groups]
+
+    await asyncio.sleep(5)
+    hosts = cluster.list_hosts(LYRA, Role.REGISTRY)
+    for host in hosts:
+        cluster.config.incarnations[host.name] = 1
+        host.kill(reboot=True)
+        host.start()
+    await asyncio.sleep(5)
+    assert list_incarnations() == [0] * 6
+    restart_as_restored(hosts, reboot=False)
+    await cluster.wait_until(lambda: all(host.is_voter for host in hosts), "lyra has rejoined")
+    assert list_incarnations() == [1] * 6
