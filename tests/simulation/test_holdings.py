@@ -138,6 +138,8 @@ def test_drain_and_status_wait_for_a_repair_that_starts_with_a_new_leader(lost_k
 async def test_holder_without_receipts_fetches_its_replicas(cluster):
     await publish_campaign(cluster)
     site = cluster.campaign.records[0].holders[1]
+    groups = [host.node.registry_group for host in cluster.list_hosts(site, Role.REGISTRY)]
+    await cluster.wait_until(lambda: len({group.applied_index for group in groups}) == 1, "no replica lags")
     for host in cluster.list_hosts(site, Role.REGISTRY):  # The invariants forbid a rollback of the disks.
         host.node.registry.latest_campaign.state.receipts.clear()
         host.node.registry.latest_campaign._undeclared_blocks.clear()
