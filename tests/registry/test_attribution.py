@@ -11,8 +11,8 @@ from skyledger.protocol.work import DurationSample
 from skyledger.registry.failure_queries import describe_waiting_jobs
 from skyledger.registry.failures import LOSS_MESSAGE, ExhaustedState, names_infrastructure_fault
 from skyledger.registry.scheduling.machines import ABSENCE_TIMEOUT_S
-from tests.ledger.fixtures import I1, LedgerHarness
-from tests.registry.fixtures import SiteHarness, decode_jobs
+from tests.ledger.fixtures import I1, NORTHMOOR, LedgerHarness
+from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
 from tests.registry.test_failures import commit_action, select_jobs
 from tests.registry.test_time_limits import leave_one_job
 
@@ -339,3 +339,21 @@ def test_bad_jobs_at_the_start_get_no_extra_attempt_and_idle_no_machine():
     site.run_rounds(["a", "b", "c"], lambda _, job: job[0] == I1 and job[1] < 50)
     assert (site.failure_counts.total(), site.count_done_jobs()) == (2 * 50, IMAGE_JOB_COUNT - 50)
     assert site.scheduler.list_refused_workers() == ()
+
+
+@pytest.mark.parametrize("problem", [None, "check this machine's routes to the stores"])
+def test_a_probe_with_an_unreadable_input_fails_only_if_its_worker_reports_a_problem(problem):
+    graph = build_strip_graph(1, interior_jobs=1)
+    site = SiteHarness(LedgerHarness([NORTHMOOR] * 2, graph, on_exhausted="exclude", max_attempts=1))
+    site.seal_block(1)
+    site.complete_jobs(0, [1, 2, 3])
+    site.elect_leader()
+    site.poll_work("a", 1)
+    site.fail_jobs(0, [0], 1, worker="a")
+    (probe,) = site.poll_work("a", 1)
+    assert probe.is_probe
+    site.poll_work("a", 0, [probe], problem=problem)
+    attributor, worker = site.scheduler.attributor, site.leases.workers["a"]
+    attributor.record_unreadable_inputs(worker, (1,))
+    site.poll_work("a", 0, problem=problem)
+    assert attributor.get_health(worker, 0).has_failed_probe == bool(problem)

@@ -112,6 +112,10 @@ class Dispatcher:
             with self._run_step():
                 self.scheduler.queue.set_readability(block, is_readable)
 
+    def record_lost_probe_input(self, campaign: str, block: int) -> None:
+        if self.scheduler and self.scheduler.campaign.name == campaign:
+            self.scheduler.attributor.probes.record_lost_input(block)
+
     async def relay_polls(self, _caller: Identity, batch: PollBatch) -> ReplyBatch:
         if batch.polls:
             if batch.front_end not in self._context.machine.workers:

@@ -7,7 +7,7 @@ from itertools import chain
 from pyroaring import BitMap
 
 from skyledger.ledger.replicas import find_underreplicated_blocks
-from skyledger.protocol.files import FileRef, Seal
+from skyledger.protocol.files import FileKind, FileRef, Seal
 from skyledger.protocol.ledger import Reassign
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import MoveReason
@@ -47,6 +47,7 @@ class Repairer:
         self._lost_documents: dict[str, list[FileRef]] = {}  # By campaign.
         self._unreadable_blocks: set[tuple[str, int]] = set()  # With the campaign's name.
         self.readability_changed: EventSource[str, int, bool] = EventSource()  # Campaign, block, is_readable.
+        self.probe_inputs_lost: EventSource[str, int] = EventSource()  # Campaign, block.
         self._repair_requested: EventSource[()] = EventSource()
         context.problem_sources.append(self._describe_lost_documents)
 
@@ -79,6 +80,8 @@ class Repairer:
                 result = await self.repair_block(campaign, block)
                 if result is None or result.availability > Availability.DEGRADED:
                     continue
+                if not await self._restore_probe_inputs(campaign, block):
+                    continue
             self._unreadable_blocks.remove((name, block))
             self.readability_changed.emit(name, block, True)
         return RETRY_INTERVAL_S if self._unreadable_blocks else None
@@ -109,6 +112,30 @@ class Repairer:
 
     def _describe_holdings(self, campaign: SiteCampaign, block: int) -> BlockHoldings:
         return describe_holdings(self._context.machine.ledger, campaign, block)
+
+    async def _restore_probe_inputs(self, campaign: SiteCampaign, block: int) -> bool:
+        """Fetch INPUT packs that only probes read (R20). Return whether they are here or reported lost.
+
+        `repair_block` ignores their loss, because R6 ends with the acceptance of the block's last reader.
+        """
+        record = campaign.ledger.records[block]
+        if (
+            record.seal is None
+            or not campaign.policy.keep_intermediates
+            or campaign.ledger.list_unaccepted_readers(block)
+            or not campaign.holds_accepted_block(record, with_inputs=True)
+        ):
+            return True
+        availability = await self._replicator.replicate_block(
+            campaign, record.seal, Purpose.REPAIR, with_inputs=True
+        )
+        if availability <= Availability.DEGRADED:
+            return True
+        files = BlockFiles(record.seal.manifest, (FileKind.INPUT,), LOCAL_FETCH_OPTIONS)
+        (availability,) = await self._context.stores.ensure_block_replicas([files])
+        if availability == Availability.LOST:
+            self.probe_inputs_lost.emit(campaign.name, block)
+        return availability != Availability.UNREACHABLE
 
     async def _repair_documents(self, campaign: SiteCampaign) -> Availability:
         documents = campaign.ledger.list_documents()

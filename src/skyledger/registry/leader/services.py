@@ -80,6 +80,7 @@ class LeaderServices:
         self.dispatcher.block_unreadable.add_callback(repairer.request_repair)
         checkpointer.block_unreadable.add_callback(repairer.request_repair)
         repairer.readability_changed.add_callback(self.dispatcher.set_readability)
+        repairer.probe_inputs_lost.add_callback(self.dispatcher.record_lost_probe_input)
 
         self.dispatcher.start()
         link.start()

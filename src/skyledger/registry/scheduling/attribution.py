@@ -108,6 +108,17 @@ class FailureAttributor:
             if lease := worker.leases.get(lease_id):
                 self.get_health(worker, lease.block).restart_backoff()
 
+    def record_unreadable_inputs(self, worker: WorkerState, blocks: tuple[int, ...]) -> None:
+        """Discard the probes that read `blocks`, since the stores may have lost them.
+
+        A worker reports a `problem` if it cannot read a block that the stores have confirmed.
+        """
+        for lease in worker.leases.values() if blocks and not worker.problem else ():
+            if lease.is_probe and not set(blocks).isdisjoint(self._campaign.graph.inputs[lease.block]):
+                health = self.get_health(worker, lease.block)
+                if health.probe_lease_id == lease.lease_id:
+                    health.probe_lease_id = None
+
     def record_confirmation(self, lease: ActiveLease) -> None:
         lease.confirmation_jobs = lease.jobs
         self._histories[lease.block, lease.epoch].active |= lease.jobs

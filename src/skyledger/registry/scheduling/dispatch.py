@@ -216,6 +216,7 @@ class DispatchMachine:
             scheduler.record_samples(worker, request.samples)
             scheduler.record_memory_requests(request.memory_requests)
             scheduler.attributor.record_excluded_probes(worker, request.excluded_probe_ids)
+            scheduler.attributor.record_unreadable_inputs(worker, request.unreadable_blocks)
 
     def _find_refusal(
         self, request: PollRequest, worker: WorkerState | None, scheduler: Scheduler | None

@@ -15,6 +15,11 @@ class ProbeSelector:
         self._campaign = campaign
         self._candidates: dict[str, list[tuple[int, BitMap]]] = {}  # A cache by stage.
         self._probe_count = 0
+        self._lost_inputs: set[int] = set()  # Accepted blocks whose INPUT packs this site cannot restore.
+
+    def record_lost_input(self, block: int) -> None:
+        self._lost_inputs.add(block)
+        self.clear_cache()
 
     def clear_cache(self) -> None:
         self._candidates.clear()
@@ -36,6 +41,8 @@ class ProbeSelector:
         campaign = self._campaign
         if campaign.ledger.records[block].seal is None:
             return block in campaign.progress and campaign.get_inputs(block) is not None
+        if not self._lost_inputs.isdisjoint(campaign.graph.inputs[block]):
+            return False
         inputs = campaign.get_inputs(block)
         return inputs is not None and (not inputs or campaign.policy.keep_intermediates)
 
