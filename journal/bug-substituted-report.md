@@ -14,4 +14,6 @@ An index of reports in the stores would be a new feature.
 
 **Tests.** `tests/simulation/test_triage.py` and `tests/registry/test_failures.py`; `tests/known_bugs/test_operations.py` for the open part.
 
-**Not attempted.** Time ran out before that index could be built. A higher limit would only move the gap, and would enlarge every snapshot.
+**Failed attempt.** Without the limit, the first job's report is found. But 10,000 failures with 1 kB tracebacks then take 11 MB of replicated state instead of 0.12 MB,
+and each description of the site's problems takes 82 ms of the leader's CPU time instead of 1.6 ms. Both grow with the failures, of which one missing mount can cause millions.
+A higher limit would only move the gap. Time ran out before the index could be built.
