@@ -9,4 +9,5 @@ No other command renames a directory over one that an operator prepared.
 
 **Test.** `test_empty_output_directory_keeps_its_permissions`.
 
-**Cost.** A user outside the directory's group must export to a directory below it.
+**Cost.** A user outside the directory's group must export to a directory below it, if that group has other permissions than everyone.
+The first version refused a public directory too, which a second tester (a model) found (`test_foreign_group_refuses_an_export_only_if_it_has_permissions_of_its_own`).

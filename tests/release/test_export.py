@@ -192,3 +192,14 @@ def test_empty_output_directory_keeps_its_permissions(campaign, tmp_path):
     status = directory.stat()
     assert (status.st_uid, status.st_gid, stat.S_IMODE(status.st_mode)) == (*owner, 0o2750)
     assert (directory / "release.json").stat().st_gid == owner[1]
+
+
+def test_foreign_group_refuses_an_export_only_if_it_has_permissions_of_its_own(campaign, tmp_path):
+    for name, mode in (("public", 0o755), ("embargoed", 0o750)):
+        (tmp_path / name).mkdir()
+        (tmp_path / name).chmod(mode)
+    with mock.patch("os.chown", side_effect=PermissionError(errno.EPERM, "Operation not permitted")):
+        with pytest.raises(InputError, match="cannot keep the group"):
+            campaign.publish_and_export(tmp_path / "embargoed")
+        assert (campaign.publish_and_export(tmp_path / "public") / "release.json").exists()
+    assert not list((tmp_path / "embargoed").iterdir())

@@ -6,6 +6,7 @@ import errno
 import fcntl
 import os
 import shutil
+import stat
 import uuid
 from pathlib import Path
 
@@ -51,8 +52,10 @@ class StagingDirectory:
         for name in ("system.posix_acl_access", "system.posix_acl_default"):  # Inherited from the parent.
             with contextlib.suppress(OSError):  # It is absent, or the file system has no ACLs.
                 os.removexattr(self.path, name)
+        is_group_relevant = (status.st_mode & stat.S_IRWXG) >> 3 != status.st_mode & stat.S_IRWXO
         try:
-            os.chown(self.path, status.st_uid if os.geteuid() == 0 else -1, status.st_gid)
+            with contextlib.nullcontext() if is_group_relevant else contextlib.suppress(OSError):
+                os.chown(self.path, status.st_uid if os.geteuid() == 0 else -1, status.st_gid)
             shutil.copystat(self._target, self.path)
         except OSError as error:
             raise InputError(
