@@ -12,6 +12,7 @@ import typer
 
 from skyledger.cli.common import print_diagnostic, print_json
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
+from skyledger.system.streams import buffer_standard_output
 from skyledger.system.version import compute_build_id
 
 # The "module:function" of each command. A command starts quickly because only its own module is imported.
@@ -76,6 +77,7 @@ SHORT_LIVED_COMMANDS = frozenset({"status", "trace", "jobs why"})
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else list(arguments)
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Otherwise importing numpy starts a thread per core.
+    buffer_standard_output()
     try:
         _check_encoding(arguments)
         with _suspend_garbage_collection() if _is_short_lived(arguments) else contextlib.nullcontext():

@@ -15,6 +15,7 @@ from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import resolve_column_types
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.procfs import maximize_oom_score
+from skyledger.system.streams import buffer_standard_output
 from skyledger.tables.reader import is_larger_when_decoded
 from skyledger.tables.strict_warnings import monitor_filters
 from skyledger.worker.failures import OutputError
@@ -85,6 +86,7 @@ def _read_in_subprocess(
 def serve_read() -> None:
     """Answer `_read_in_subprocess` with a table's size and the table, or with the message of an error."""
     maximize_oom_score()
+    buffer_standard_output()
     try:
         table = read_catalog(*pickle.load(sys.stdin.buffer))
     except (OSError, ValueError, MemoryError) as error:
