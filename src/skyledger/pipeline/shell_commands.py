@@ -45,6 +45,7 @@ _OPTION = re.compile(r"-.*|[\d.]+[smhd]?|\w+=.*", re.DOTALL)
 _OPTION_WITH_VALUE = re.compile(r"(?!-[eluxvBm]+$)[-+]-?\w[\w-]*")  # Any but the commonest flags.
 _PYTHON_FLAGS = re.compile("-[bBdEIOPqsSuv]+")
 _PYTHON_PROGRAM_OPTION = re.compile(r"-[bBdEIOPqsSuv]*(?:c|m[\w.]+)")
+_SED_SCRIPT_OPTION = re.compile("-[Enrsuz]*[ef]|--expression|--file")
 _SCRIPT_NAME = re.compile(r".*\.(?:py|[a-z]*sh|pl|R|jl)")
 
 
@@ -223,6 +224,7 @@ def _split_commands(text: str) -> list[list[str]]:
     words: list[str] = []
     reads_input = is_redirection = is_pattern = False
     operator = output_path = ""
+    input_paths: list[str] = []  # The files whose contents are the command's standard input.
     for token in [*SHELL_TOKEN.findall(text), ";"]:
         if words[:1] == ["case"] and words[2:] == ["in"]:
             words, is_pattern = [], True
@@ -231,23 +233,38 @@ def _split_commands(text: str) -> list[list[str]]:
         elif token[0] in ";|()\n" or token in ("&", "&&"):
             if words:
                 commands.append(words + ["|"] * reads_input)
-            if output_path and words[1:] and words[0] in ("cat", "sed"):  # The output is a copy.
-                commands.append(["cp", words[-1], output_path])
+                sources = _list_copied_paths(words, input_paths)
+                commands += [["cp", source, output_path] for source in sources if output_path]
+                input_paths = sources if token == "|" and not output_path else []
             output_path = ""
             words, reads_input = [], token == "|" or (reads_input and not words)
             is_pattern = token == ";;"
         elif token.lstrip("&")[0] in "<>":
             is_redirection, operator = True, token
             if words and words[-1].isdigit():
-                words.pop()
+                operator = words.pop() + token
             reads_input |= token in ("<", "<<<")
         elif is_redirection:
             is_redirection = False
-            if operator in (">", ">>"):
+            if operator.lstrip("1&") in (">", ">>"):
                 output_path = output_path or _unquote_token(token)
+            elif operator == "<":
+                input_paths = [_unquote_token(token)]
         elif not token.startswith("#") and (words or token not in _KEYWORDS):
             words.append(_unquote_token(token))
     return commands
+
+
+def _list_copied_paths(words: list[str], input_paths: list[str]) -> list[str]:
+    """Return the files that the command copies to its standard output, if it is `cat` or `sed`."""
+    if (program_name := os.path.basename(words[0])) not in ("cat", "sed"):
+        return []
+    operands = [word for word in words[1:] if not word.startswith("-")]
+    if program_name == "sed":
+        scripts = [word for option, word in pairwise(words) if _SED_SCRIPT_OPTION.fullmatch(option)]
+        has_script_option = any(map(_SED_SCRIPT_OPTION.match, words))
+        operands = [word for word in operands if word not in scripts] if has_script_option else operands[1:]
+    return operands + input_paths if "-" in words else operands or input_paths
 
 
 def _unquote_token(token: str) -> str:
