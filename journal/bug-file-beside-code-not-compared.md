@@ -66,3 +66,14 @@ a path over two literals or with a space, a path after an option in a variable, 
 - **Open** (`tests/known_bugs/test_pipelines.py`). A path inside an undeclared settings file is missed. Time ran out, and no fix was tried: such a file may be a list of a survey's images, or name outputs.
   The same holds for an unquoted path with a space in a listed settings file, and for an input with an output's name, such as `obs_log.csv`.
   Counting such names would rerun every stage that writes a log.
+
+## Prefixes and temporary names
+
+An independent tester (a model) of these fixes reused stale results through `"flat_{}.txt".format(band)`, which the change above had fixed meanwhile, and through `rglob` and `"%s/%s.fits" % (ROOT, band)`.
+Those now give patterns too (`test_digest_covers_a_prefixed_name_beside_the_code`). `rglob` counts like `glob`, since a recursive pattern would cover a cluster's data beside the code.
+
+The tester also lost reuse: with `ROOT / name` in a module, `f"{exposure_id}.csv"` in a temporary directory covered the exposure table. A name that is joined to a working or temporary directory
+is now skipped (`test_digest_omits_a_name_that_is_computed_in_another_directory`).
+
+**Open** (`tests/known_bugs/test_pipelines.py`). Matches of `rglob` in subdirectories are missed. Reuse is still lost if the
+output's name is relative, or its directory's variable holds the code's location in another function. Time ran out for these; a pipeline's specification does not name the exposure table, so it cannot be exempted.

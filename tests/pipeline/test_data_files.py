@@ -343,6 +343,31 @@ def test_digest_covers_a_computed_name_beside_the_code(installation, stage, sour
     assert installation.measure_stage(stage).digest == digest
 
 
+@pytest.mark.parametrize(
+    ("stage", "source"),
+    [
+        (FUNCTION, "BASE / 'flat_{}.fits'.format(band)"),
+        (FUNCTION, "BASE / ('flat_%s.fits' % band)"),
+        (FUNCTION, "BASE / ('flat_' + band + '.fits')"),
+        (FUNCTION, "f'{BASE}/flat_{band}.fits'"),
+        (FUNCTION, "PREFIX = 'flat_'\nBASE / f'{PREFIX}{band}.fits'"),
+        (FUNCTION, "BASE.glob('flat_*.fits')"),
+        (FUNCTION, "BASE.rglob('*.fits')"),
+        (FUNCTION, "'%s/%s.fits' % (BASE, name)"),
+        (FUNCTION, "'{}/flat_{}.fits'.format(BASE, band)"),
+        (WRAPPER, 'tool "$HERE/flat_${1}.fits"'),
+        (WRAPPER, 'tool "$HERE"/flat_*.fits'),
+    ],
+)
+def test_digest_covers_a_prefixed_name_beside_the_code(installation, stage, source):
+    if stage is FUNCTION:
+        installation.write_files(build_stage_file(f"BASE = Path(__file__).parent\n{source}"))
+    else:
+        installation.write_files(build_wrapper_file(f'HERE=$(dirname "$0")\n{source}'))
+    installation.write_files({"pipeline/flat_g.fits": "1"})
+    installation.check_coverage(stage, "pipeline/flat_g.fits")
+
+
 def test_digest_of_computed_names_is_independent_of_the_location(tmp_path, monkeypatch):
     digests = set()
     for site in ("lyra", "northmoor"):
@@ -369,6 +394,8 @@ def test_computed_name_omits_campaign_files_and_unchecked_files(installation):
         (FUNCTION, "BASE = Path(__file__).parent\nBASE / 'gain.txt', job.directory / f'{name}.csv'"),
         (FUNCTION, "Path(__file__).parent / job.parameters['settings'], f'{name}.csv'"),
         (FUNCTION, "FLATS = Path(__file__).parent / 'flats'\nFLATS / f'{name}.csv'"),
+        (FUNCTION, "Path(__file__).parent / name\nwith TemporaryDirectory() as d:\n Path(d) / f'{key}.csv'"),
+        (FUNCTION, "Path(__file__).parent / name, os.path.join(os.getcwd(), '%s.csv' % key)"),
         (WRAPPER, 'HERE=$(dirname "$0"); tool "$HERE/gain.txt" > "$WORK/$1.csv"  # Not $HERE/$1.csv'),
     ],
 )

@@ -157,6 +157,15 @@ def list_joined_paths(nodes: Collection[ast.AST], constants: Mapping[str, str]) 
     return {path for path in paths if path.strip("/") and path.isprintable()}
 
 
+def omit_working_paths(nodes: Collection[ast.AST]) -> set[ast.AST]:
+    """Return `nodes` without the names that are joined to a job's working directory, or a temporary one."""
+    working_names = _find_working_names(nodes)
+    joins = filter(None, map(_list_operands, nodes))
+    return set(nodes).difference(
+        *(names for root, *names in joins if _is_working_directory(root, working_names))
+    )
+
+
 def _find_working_names(nodes: Collection[ast.AST]) -> set[str]:
     """Return the variables that only ever hold a job's working directory, or a temporary one."""
     assignments = (node for node in nodes if isinstance(node, ast.Assign))

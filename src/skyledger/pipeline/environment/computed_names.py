@@ -123,10 +123,14 @@ def _build_template(node: ast.expr, values: Mapping[str, str]) -> str:
             return join_parts(parts, "")
         case ast.BinOp(left, ast.Div() | ast.Add() as operator, right):
             return join_parts([left, right], "/" if isinstance(operator, ast.Div) else "")
-        case ast.Call(ast.Attribute(root, "joinpath" | "with_name" | "glob"), arguments):
+        case ast.Call(ast.Attribute(root, "joinpath" | "with_name" | "glob" | "rglob"), arguments):
             return join_parts([root, *arguments], "/")
         case ast.Call(ast.Attribute(root, "with_suffix"), [suffix]):
             return join_parts([root, suffix], "")
+        case ast.BinOp(ast.Constant(str(text)), ast.Mod(), ast.Tuple([root, *_]) | root) | ast.Call(
+            ast.Attribute(ast.Constant(str(text)), "format"), [root, *_]
+        ) if text.startswith(("%s/", "{}/", "{0}/")):
+            return join_parts([root, ast.Constant(text.partition("/")[2])], "/")
         case ast.Call(function, [_, *_] as arguments) if _get_name(function) in ("join", "Path"):
             return join_parts(arguments, "/")
         case ast.Call(function, [value]) if _get_name(function) in ("str", "dirname", "abspath", "realpath"):

@@ -23,6 +23,7 @@ from skyledger.pipeline.environment.adjacent_files import (
     list_joined_paths,
     list_script_paths,
     list_script_patterns,
+    omit_working_paths,
     read_constants,
     uses_script_path,
 )
@@ -246,7 +247,7 @@ def _parse_text(
             found.words |= {python_path.stem + word for word in found.words if word.startswith(".")}
         found.words |= {word.lstrip("~/") for word in references.list_words(join_format_strings(nodes))}
     found.joined_paths = list_joined_paths(nodes, constants or {})
-    found.name_patterns = list_python_patterns(nodes, constants or {}, location_names)
+    found.name_patterns = list_python_patterns(omit_working_paths(nodes), constants or {}, location_names)
     found.ancestor_count = max(
         [count_ancestors(text, location_names), *map(_count_ancestors, text.splitlines())]
     )
