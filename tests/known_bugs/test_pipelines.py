@@ -76,6 +76,36 @@ def test_digest_covers_a_file_beside_the_code_however_its_path_is_computed(tmp_p
     installation.check_coverage(FUNCTION, "pipeline/g.fits")
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a pattern matches only in the code's directory"
+)
+def test_digest_covers_a_recursive_pattern_beside_the_code(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files(
+        build_stage_file("Path(__file__).parent.rglob('*.fits')") | {"pipeline/a/g.fits": "1"}
+    )
+    installation.check_coverage(FUNCTION, "pipeline/a/g.fits")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a formatted name may be the code's `name`")
+def test_digest_omits_a_table_with_the_suffix_of_a_relative_output(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files(build_stage_file("Path(__file__).parent / name, open(f'{key}.csv', 'w')"))
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.write_files({"pipeline/exposures.csv": "1"})
+    assert installation.measure_stage(FUNCTION).digest == digest
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a paused installer resembles a finished one")
+def test_half_installed_library_gives_no_other_digest(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files(build_stage_file("import gains") | {"lib/gains/table.py": ""})
+    digest = installation.measure_stage(FUNCTION).digest
+    (tmp_path / "lib/gains/table.py").unlink()
+    environment = installation.measure_stage(FUNCTION)
+    assert environment.changed_path or environment.digest == digest
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="an undeclared file is hashed, not parsed")
 def test_digest_covers_a_path_in_an_undeclared_settings_file(tmp_path, monkeypatch):
     installation = Installation(tmp_path, monkeypatch)

@@ -14,6 +14,7 @@ from unittest import mock
 import pytest
 
 from skyledger.pipeline.environment import digests, removals
+from skyledger.pipeline.environment.libraries import Distribution
 from skyledger.pipeline.wal_databases import ReaderMonitor
 from skyledger.system import inotify
 from skyledger.system.inotify import Inotify
@@ -95,6 +96,32 @@ def test_installation_during_the_measurement_is_a_change(installation, monkeypat
     installation.write_files(build_wrapper_file("fit"))
     monkeypatch.setattr(digests, "_describe_data", describe_data)
     assert installation.measure_stage(WRAPPER).changed_path == f"{installation.root}/bin/fit"
+
+
+@pytest.mark.parametrize("keys", [{}, {"environment": "sha256:0a"}])
+@pytest.mark.parametrize(
+    ("owner", "step_name"), [(digests, "_describe_data"), (Distribution, "bundles_shared_libraries")]
+)
+def test_removal_during_the_measurement_is_a_change(installation, monkeypatch, keys, owner, step_name):
+    def remove_and_continue(*arguments):
+        path.unlink(missing_ok=True)
+        return run_step(*arguments)
+
+    installation.write_files(build_stage_file("import tables_a"))
+    installation.install_distribution("other_name", {"tables_a/__init__.py": "", "tables_a/gain.py": ""})
+    path, run_step = installation.root / "lib/tables_a/gain.py", getattr(owner, step_name)
+    monkeypatch.setattr(owner, step_name, remove_and_continue)
+    environment = installation.measure_stage(FUNCTION | keys)
+    assert environment.changed_path == environment.read_installation()[1] == str(path)
+    path.touch()
+    assert environment.read_installation()[1] is None
+
+
+def test_dangling_link_in_a_library_is_no_change(installation):
+    installation.write_files(build_stage_file("import gains"))
+    (installation.root / "lib/gains/link.py").symlink_to("absent.py")
+    time.sleep(0.05)
+    assert not installation.measure_stage(FUNCTION).detect_change()
 
 
 def test_unrelated_files_and_hard_links_are_no_change(installation):

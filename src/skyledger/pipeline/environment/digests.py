@@ -103,7 +103,12 @@ class Environment:
     def detect_concurrent_change(self, started_at_ns: int) -> None:
         """The snapshots follow the measurement, so they include what has been installed since it started."""
         paths = {*map(str, self._search_monitor.known_paths), *self._code_paths} - self._infrequent_paths
-        self.changed_path = find_written_path(paths, started_at_ns)
+        self.changed_path = self.changed_path or find_written_path(paths, started_at_ns)
+
+    def record_removal(self, path: str) -> None:
+        """Discard this load's attempts, and make `read_installation` report `path` while it is absent."""
+        self.changed_path = path
+        self._code_paths.append(path)
 
     def get_recorded_digest(self) -> str:
         """Does not block. Return the `environment_digest` of attempts that ended before the last check."""
@@ -213,7 +218,7 @@ def _measure_stage(
         return Environment(labels if stage.environment else [f"python {platform.python_version()}"], groups)
     searches: list[DirectorySearch] = []
     try:
-        finder = _find_software(spec, stage_name, directory, index, searches)
+        finder = _find_software(spec, stage_name, directory, index, searches, started_at_ns)
         data_labels, data_names = _describe_data(spec, stage_name, directory, finder)
         software = select_checked_files(finder.groups)
         packages = select_checked_files(finder.installed_packages)
@@ -222,11 +227,27 @@ def _measure_stage(
             [*labels, *finder.labels], [*groups, *software.values()], data_labels, searches, data_searches
         )
     except _INSPECTION_ERRORS as error:
-        logger.warning("no %s result is reusable: %s", stage_name, error)
-        return Environment(searches=searches)
+        environment = Environment(searches=searches)
+        if removed_path := _find_removed_path(error, started_at_ns):
+            logger.warning("%s was removed, so the pipeline will be loaded again", removed_path)
+            environment.record_removal(removed_path)
+        else:
+            logger.warning("no %s result is reusable: %s", stage_name, error)
+        return environment
     covered = ", ".join(sorted([*finder.labels, *software, *data_names]))
     logger.info("the %s stage has environment %s: %s", stage_name, environment.get_recorded_digest(), covered)
     return environment
+
+
+def _find_removed_path(error: Exception, started_at_ns: int) -> str | None:
+    """Return the file that was removed after the measurement had listed it, if that caused `error`.
+
+    An older dangling link, or a script whose interpreter is absent, would fail every load.
+    """
+    if not isinstance(error, FileNotFoundError) or not error.filename:
+        return None
+    path = os.fsdecode(error.filename)
+    return find_written_path([path], started_at_ns) if os.path.lexists(path) else path
 
 
 def _is_unchecked_data(file: SoftwareFile, is_unchecked: Callable[[Path], bool]) -> bool:
@@ -265,6 +286,7 @@ def _find_software(
     directory: Path | None,
     index: SoftwareIndex,
     searches: list[DirectorySearch],
+    started_at_ns: int,
 ) -> SoftwareFinder:
     """If inspection fails, a declared environment stands for all software.
 
@@ -283,6 +305,8 @@ def _find_software(
         searches[:] = [search for search in searches if not search.is_named]
         raise
     except _INSPECTION_ERRORS as error:
+        if _find_removed_path(error, started_at_ns):
+            raise
         if not is_declared:
             raise OpaqueEnvironmentError(f"{error}; set the key `environment`") from error
         logger.info("the %s stage's software is known only by its declaration: %s", stage_name, error)
