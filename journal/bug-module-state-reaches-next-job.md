@@ -47,6 +47,7 @@ A module above the instance limit pays for a new child and a partial comparison:
 
 - A job could write through the mutable parent of an immutable Arrow slice unnoticed. The outermost mutable ancestor is now hashed (`test_change_is_detected`).
   The cost is that a table that is read from an Arrow file into memory counts towards the 256 MiB, as one from Parquet does.
+  A later tester (a model) measured 24 MB for one 8 MB column of an uncompressed Feather file. That stays: the column keeps the whole buffer in memory, and a job can write to all of it. Above the limit, each job gets a new child, with the same results.
 - The `KDTree` test failed with scipy 1.18.1, whose `data` is read-only. The comparison was correct, and the test now writes by address. The file passes on Python 3.13 with that version.
 - The tester's script for 50,000 NumPy scalars still fails. That is no bug: it expects several jobs in one process at under 0.2 s each, and such a module now gets a new child for each job.
   On an overloaded machine, its partial comparison took 0.06 s of CPU time. After an import of 1.2 s, which raises the limit, a whole one took 0.66 s, still less than a new child.

@@ -4,8 +4,8 @@
 
 **Cause.** Arrow formats a time beyond the year 32767 as `<value out of range: N>`, and the server did not escape times. With a time zone, Arrow writes a wrong date instead.
 
-**Fix.** Both give that text, escaped. Times inside lists and structs were already escaped, and are not checked for the wrong date.
+**Fix.** Both give that text, escaped. The first fix left the wrong date inside lists, structs and maps, as a second tester (a model) saw. Those now give that text too.
 
-**Test.** `test_time_beyond_the_calendar_is_well_formed_and_not_another_date`.
+**Test.** `test_time_beyond_the_calendar_is_well_formed_and_not_another_date` and `test_nested_zoned_time_beyond_the_calendar_is_not_another_date`.
 
 **Cost.** A column with a time zone is formatted twice.

@@ -56,3 +56,17 @@ def test_time_beyond_the_calendar_is_well_formed_and_not_another_date(value_type
     reply = b"".join(encode_table(encode_header("dr1", list(table.schema)), [build_blocks(table, [0])]))
     largest, epoch, null = (cell.text for cell in ElementTree.fromstring(reply).findall(".//{*}TD"))
     assert (str(2**63 - 1) in largest, epoch[:10], null) == (True, "1970-01-01", None)
+
+
+@pytest.mark.parametrize("container", ["list", "struct", "map"])
+def test_nested_zoned_time_beyond_the_calendar_is_not_another_date(container):
+    times = pa.array([2**63 - 1, 0, None]).view(pa.timestamp("us", "UTC"))
+    values = {
+        "list": pa.ListArray.from_arrays([0, 1, 3, 3], times, mask=pa.array([False, False, True])),
+        "struct": pa.StructArray.from_arrays([times], ["end"], mask=pa.array([False, False, True])),
+        "map": pa.MapArray.from_arrays([0, 1, None, 3], ["g", "r", "i"], times),
+    }[container]
+    table = pa.table({"valid_until": values})
+    reply = b"".join(encode_table(encode_header("dr1", list(table.schema)), [build_blocks(table, [0])]))
+    largest, epoch, null = (cell.text for cell in ElementTree.fromstring(reply).findall(".//{*}TD"))
+    assert (str(2**63 - 1) in largest, "1970-01-01 00:00:00.000000Z" in epoch, null) == (True, True, None)

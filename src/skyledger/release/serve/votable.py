@@ -5,7 +5,8 @@ The standard names VOTable 1.1, but 1.3 is needed for nulls: in 1.1, astropy rea
 
 import html
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -123,7 +124,12 @@ def _format_values(values: pa.Array) -> pa.StringArray:
         texts = (values if pa.types.is_boolean(value_type) else values.cast(pa.float64())).cast(pa.string())
         return pc.coalesce(_VOTABLE_SPELLINGS.take(pc.index_in(texts, _ARROW_SPELLINGS)), texts)
     format_value = _format_array if _is_float_list(value_type) else _format_text
-    return _build_strings(map(format_value, values.cast(_replace_temporal_types(value_type)).to_pylist()))
+    text_type = _replace_types(value_type, _select_text_type)
+    items = values.cast(text_type).to_pylist()
+    naive_type = _replace_types(value_type, _remove_time_zone)
+    if naive_type != _replace_types(value_type, lambda leaf_type: leaf_type):
+        items = _replace_wrong_dates(items, values.cast(naive_type).cast(text_type).to_pylist())
+    return _build_strings(map(format_value, items))
 
 
 def _format_times(values: pa.Array) -> pa.StringArray:
@@ -135,15 +141,34 @@ def _format_times(values: pa.Array) -> pa.StringArray:
     return pc.replace_substring(texts, "<", "&lt;")
 
 
-def _replace_temporal_types(value_type: pa.DataType) -> pa.DataType:
-    """Python's datetime has neither nanoseconds nor years beyond 9999, so Arrow formats those values."""
+def _replace_wrong_dates(value: Any, naive_value: Any) -> Any:
+    """The equivalent of `_format_times` for nested values. `naive_value` was formatted without time zones."""
+    if isinstance(value, dict):
+        return {key: _replace_wrong_dates(item, naive_value[key]) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return type(value)(map(_replace_wrong_dates, value, naive_value))
+    return naive_value if isinstance(value, str) and naive_value.startswith("<") else value
+
+
+def _replace_types(
+    value_type: pa.DataType, replace_leaf: Callable[[pa.DataType], pa.DataType]
+) -> pa.DataType:
     fields = [value_type.field(index) for index in range(value_type.num_fields)]
-    fields = [field.with_type(_replace_temporal_types(field.type)) for field in fields]
+    fields = [field.with_type(_replace_types(field.type, replace_leaf)) for field in fields]
     if pa.types.is_map(value_type):
         return pa.map_(*fields[0].type)
     if fields:
         return pa.struct(fields) if pa.types.is_struct(value_type) else pa.list_(fields[0])
-    return pa.string() if pa.types.is_temporal(value_type) else value_type
+    return replace_leaf(value_type)
+
+
+def _select_text_type(leaf_type: pa.DataType) -> pa.DataType:
+    """Python's datetime has neither nanoseconds nor years beyond 9999, so Arrow formats those values."""
+    return pa.string() if pa.types.is_temporal(leaf_type) else leaf_type
+
+
+def _remove_time_zone(leaf_type: pa.DataType) -> pa.DataType:
+    return pa.timestamp(leaf_type.unit) if pa.types.is_timestamp(leaf_type) else leaf_type
 
 
 def _format_array(values: list[float | None] | None) -> str:
