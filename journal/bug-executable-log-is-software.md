@@ -12,5 +12,8 @@ Otherwise it counts like the same file without execute bits.
 
 **Cost.** Such a file that is a shell script without `#!` is no longer watched during a campaign.
 
-**Open** (`tests/known_bugs/test_pipelines.py`). An executable log with another suffix, or none, still discards attempts. Requiring a header of every file was rejected without a trial,
-since a shell runs a script without one, and a missed upgrade gives a wrong release. Time ran out for an exemption through `unchecked_inputs`.
+**Limit.** An executable log with another suffix, or none, still discards attempts until `unchecked_inputs` lists it. Requiring a header of every file was rejected without a trial,
+since a shell runs a script without one, and a missed upgrade gives a wrong release.
+
+**Exemption.** A file under `unchecked_inputs` that has no header and no code suffix is no program where the stage names it by a path, and its text is not parsed
+(`test_unchecked_executable_is_software_only_with_a_header`). The cost is that a script without `#!` in such a directory is not watched either.

@@ -63,9 +63,16 @@ a path over two literals or with a space, a path after an option in a variable, 
   Directories and computed names still need a recognized location, since `work / "data"` would otherwise cover a cluster's data. More forms of it are recognized, and parents are counted across assignments.
 - **Tests.** `test_digest_covers_a_path_in_any_notation`, the two after it, and the cases `command with a tab` and `spawned program` in `test_environment.py`.
 - **Cost.** A change to a file beside the code that only has the name of a job's own file reruns the stage, as does one under `/scratch/job*` for `/scratch/job$ID`. The digests of `examples/swarp` are unchanged.
-- **Open** (`tests/known_bugs/test_pipelines.py`). A path inside an undeclared settings file is missed. Time ran out, and no fix was tried: such a file may be a list of a survey's images, or name outputs.
-  The same holds for an unquoted path with a space in a listed settings file, and for an input with an output's name, such as `obs_log.csv`.
-  Counting such names would rerun every stage that writes a log.
+- **Open** (`tests/known_bugs/test_pipelines.py`). An unquoted path with a space in a listed settings file is missed. Time ran out, and no fix was tried.
+
+## Settings files and tables named `log`
+
+A file that an undeclared settings file names now counts, if a parameter, argument or variable has that file's absolute path (`test_digest_covers_a_file_that_an_undeclared_settings_file_names`).
+So does a table such as `obs_log.csv` (`test_digest_covers_a_table_with_the_word_log_unless_it_is_unchecked`).
+
+- **Cost.** A stage that writes such a file at a fixed path, as in `job_log.csv`, loses reuse until `unchecked_inputs` lists it.
+- **Open** (`tests/known_bugs/test_pipelines.py`). A directory in such a settings file is missed, as is a settings file that only code names, and any other input with an output's name, such as `obs_log.txt`.
+  Names cannot decide these: SWarp's `VMEM_DIR` is for temporary files, and counting every such name would rerun each stage that writes a log. Time ran out for watching a job's reads.
 
 ## Prefixes and temporary names
 

@@ -106,16 +106,18 @@ def test_half_installed_library_gives_no_other_digest(tmp_path, monkeypatch):
     assert environment.changed_path or environment.digest == digest
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an undeclared file is hashed, not parsed")
-def test_digest_covers_a_path_in_an_undeclared_settings_file(tmp_path, monkeypatch):
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a directory in a settings file may be for outputs"
+)
+def test_digest_covers_a_directory_in_an_undeclared_settings_file(tmp_path, monkeypatch):
     installation = Installation(tmp_path, monkeypatch)
-    installation.write_files({"settings/default.sex": "FLAG_IMAGE ROOT/flags.fits", "flags.fits": "1"})
+    installation.write_files({"settings/default.sex": "FLAG_DIR ROOT/flags", "flags/1.fits": "1"})
     stage = FUNCTION | {"parameters": {"settings": f"{tmp_path}/settings/default.sex"}}
-    installation.check_coverage(stage, "flags.fits")
+    installation.check_coverage(stage, "flags/1.fits")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a name or a space decides what an input is")
-@pytest.mark.parametrize("name", ["flats/obs_log.csv", "run 7/g.txt"])
+@pytest.mark.parametrize("name", ["flats/obs_log.txt", "run 7/g.txt"])
 def test_digest_covers_any_path_in_a_listed_settings_file(tmp_path, monkeypatch, name):
     installation = Installation(tmp_path, monkeypatch)
     installation.write_files({"pipeline/settings.yaml": f"table: ROOT/{name}", name: "1"})
@@ -152,16 +154,3 @@ def test_digest_omits_a_directory_with_the_name_of_a_jobs_own(tmp_path, monkeypa
     digest = installation.measure_stage(WRAPPER).digest
     installation.write_files({"data/ledger": "22"})
     assert installation.measure_stage(WRAPPER).digest == digest
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="a shell script needs neither suffix nor header"
-)
-def test_executable_log_without_a_suffix_is_no_software(tmp_path, monkeypatch):
-    installation = Installation(tmp_path, monkeypatch)
-    source = "import subprocess; open('ROOT/run/history', 'a')"
-    installation.write_files(build_stage_file(source) | {"run/history": ""})
-    (tmp_path / "run/history").chmod(0o755)
-    environment = installation.measure_stage(FUNCTION)
-    installation.edit_file("run/history")
-    assert not environment.detect_change()

@@ -501,3 +501,23 @@ def test_digest_omits_a_jobs_temporary_file(installation):
     digest = installation.measure_stage(WRAPPER).digest
     with tempfile.NamedTemporaryFile(prefix="skyledgerjob", dir="/tmp"):
         assert installation.measure_stage(WRAPPER).digest == digest != ""
+
+
+def test_digest_covers_a_file_that_an_undeclared_settings_file_names(installation):
+    settings = f"FLAG_IMAGE ROOT/{FLAT}\nVMEM_DIR ROOT/scratch\nLOG ROOT/job.log  # Not ROOT/notes.txt"
+    other_names = ["scratch/1.swap", "job.log", "notes.txt"]
+    installation.write_files({"settings/default.sex": settings} | dict.fromkeys(other_names, "1"))
+    stage = FUNCTION | {"parameters": {"settings": f"{installation.root}/settings/default.sex"}}
+    digest = installation.measure_stage(stage).digest
+    installation.write_files(dict.fromkeys(other_names, "22"))
+    assert installation.check_coverage(stage, FLAT).digest == digest
+
+
+def test_digest_covers_a_table_with_the_word_log_unless_it_is_unchecked(installation):
+    names = {"table": "obs_log.csv", "timing": "job_log.csv", "log": "job_log.txt", "result": "out_log.csv"}
+    installation.write_files(dict.fromkeys(names.values(), "1"))
+    paths = {key: f"{installation.root}/{name}" for key, name in names.items()}
+    stage = FUNCTION | {"parameters": paths, "unchecked_inputs": [paths["timing"]]}
+    digest = installation.measure_stage(stage).digest
+    installation.write_files(dict.fromkeys(["job_log.csv", "job_log.txt", "out_log.csv"], "22"))
+    assert installation.check_coverage(stage, "obs_log.csv").digest == digest

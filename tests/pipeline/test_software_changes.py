@@ -580,3 +580,19 @@ def test_executable_log_is_software_only_with_a_program_header(installation, exp
             file.write(f"{text}\n")
         path.chmod(0o755)
         assert environment.detect_change() == is_program
+
+
+@pytest.mark.parametrize("expression", ["'ROOT/run', 'history'", "'ROOT/run/history'"])
+@pytest.mark.parametrize(("text", "is_program"), [("module load perl", False), ("#!/bin/sh", True)])
+def test_unchecked_executable_is_software_only_with_a_header(installation, expression, text, is_program):
+    installation.write_files(build_stage_file(f"import subprocess\nos.path.join({expression})"))
+    installation.write_files({"run/notes.md": ""})
+    stage, software_digests = FUNCTION | {"unchecked_inputs": [f"{installation.root}/run"]}, set()
+    for _ in range(2):  # A job creates the file, and another one rewrites it.
+        environment = installation.measure_stage(stage)
+        software_digests.add(environment.software_digest)
+        with (path := installation.root / "run/history").open("a") as file:
+            file.write(f"{text}\n")
+        path.chmod(0o755)
+        assert environment.detect_change() == is_program
+    assert len(software_digests) == 1 + is_program

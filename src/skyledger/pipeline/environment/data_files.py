@@ -7,7 +7,7 @@ import hashlib
 import os
 import re
 import stat
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
 from itertools import islice
@@ -42,10 +42,11 @@ from skyledger.pipeline.environment.mounts import read_mount
 from skyledger.pipeline.environment.programs import is_code_file
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.selectable_scripts import list_selectable_scripts
+from skyledger.pipeline.environment.unchecked_paths import build_unchecked_filter
 from skyledger.pipeline.imports import parse_nodes
 from skyledger.pipeline.versions import describe_site_scripts, find_code_files, find_stage_files
 from skyledger.pipeline.wal_databases import is_reader_file
-from skyledger.specs.pipeline import PipelineSpec, StageSpec
+from skyledger.specs.pipeline import PipelineSpec
 
 MAX_DATA_FILES = 10_000  # Under one path. Every worker lists them whenever it loads the pipeline.
 MAX_PATH_LENGTH = 4096
@@ -56,19 +57,14 @@ _SYSTEM_PATH = re.compile(
 )
 # Jobs write these, so they would change the digest in every campaign.
 _OUTPUT_NAME = re.compile(r"(?<![a-z])(log|out|output|tmp|temp)(s|dir|file)?(?![a-z])", re.IGNORECASE)
+# A final `log` in a table's name, as in `obs_log.csv`, does not identify an output.
+_TABLE_LOG_WORD = re.compile(r"(?<=[_-])log(?=\.(e?csv|tsv|fits|parquet)$)", re.IGNORECASE)
 # Precedes a path inside a value, as in `@/list`, `-c/file` and `--flats=/a,/b`.
 _PATH_PREFIX = re.compile(r"(?:^-\w|[@=,:]|file://)(?=~?/[^/])")
 _PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
 _PARENT_ACCESS = re.compile(r"\.parent\b|\bdirname\b|\.parents\[(\d)")
 _PATTERN_COMPONENTS = re.compile(r"/[^/*]*\*.+")  # From the first with an asterisk that text follows.
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
-
-
-def build_unchecked_filter(stage: StageSpec, directory: Path | None) -> Callable[[Path], bool]:
-    """Return a predicate for the paths under `unchecked_inputs`, in which `{pipeline}` is `directory`."""
-    roots = {str(directory), os.path.realpath(directory)} if directory else {"{pipeline}"}
-    prefixes = {item.replace("{pipeline}", root, 1) for item in stage.unchecked_inputs for root in roots}
-    return lambda path: any(map(path.is_relative_to, prefixes))
 
 
 class DataFinder:
@@ -120,12 +116,15 @@ class DataFinder:
         names = {path: str(path) for path in _resolve_paths([*settings, *self._setting_references.words])}
         names |= self._find_literal_paths(self._sources)
         required_paths = set(names)
+        for path in filter(self._is_checked_root, set(_resolve_paths(settings))):
+            for nested_path in read_mount(path, partial(self._list_nested_files, path)):
+                names.setdefault(nested_path, str(nested_path))
         if self._selectable_sources:  # Their paths are not required, since the stage may run none of them.
             names = self._find_literal_paths(self._sources + self._selectable_sources) | names
         names |= {path: str(path) for items in values.values() for path in _resolve_paths(items)}
         descriptions = {str(self._directory): self._script_lines} if self._script_lines else {}
         for root, name in names.items():
-            if _SYSTEM_PATH.match(str(root)) or _OUTPUT_NAME.search(root.name) or self._is_unchecked(root):
+            if not self._is_checked_root(root):
                 continue
             if lines := read_mount(
                 root,
@@ -133,6 +132,17 @@ class DataFinder:
             ):
                 descriptions[str(root)] = [*descriptions.get(str(root), ()), *lines]
         return descriptions
+
+    def _is_checked_root(self, root: Path) -> bool:
+        is_output = _OUTPUT_NAME.search(_TABLE_LOG_WORD.sub("", root.name))
+        return not (_SYSTEM_PATH.match(str(root)) or is_output or self._is_unchecked(root))
+
+    def _list_nested_files(self, path: Path) -> list[Path]:
+        """Return the files that an undeclared settings file names. A directory there may be for outputs."""
+        if not self._is_undeclared_input(path, path) or is_code_file(path) or not os.access(path, os.R_OK):
+            return []
+        paths = filter(self._is_checked_root, _resolve_paths(_parse_file(path, {}, set()).words))
+        return list(filter(os.path.isfile, paths))
 
     def _describe_root(
         self, root: Path, name: str, software_paths: Collection[str], *, is_required: bool

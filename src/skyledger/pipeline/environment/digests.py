@@ -17,13 +17,14 @@ from itertools import chain
 from pathlib import Path
 
 from skyledger.pipeline.environment.changes import PathSnapshot, find_written_path
-from skyledger.pipeline.environment.data_files import DataFinder, build_unchecked_filter
+from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
 from skyledger.pipeline.environment.mounts import MountTimeoutError
 from skyledger.pipeline.environment.new_data import iterate_data_searches
 from skyledger.pipeline.environment.programs import is_data_file
 from skyledger.pipeline.environment.searches import DirectorySearch, SearchMonitor
+from skyledger.pipeline.environment.unchecked_paths import build_unchecked_filter
 from skyledger.pipeline.environment.variables import hash_ambiguous_variables, select_variables
 from skyledger.specs.pipeline import (
     CHANGED_ENVIRONMENT,

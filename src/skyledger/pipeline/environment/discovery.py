@@ -11,7 +11,7 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Collection, Iterable
-from itertools import product
+from itertools import filterfalse, product
 from pathlib import Path
 
 from skyledger.config.command import expand_placeholders, qualify_program
@@ -28,11 +28,12 @@ from skyledger.pipeline.environment.programs import (
     is_code_file,
     is_data_file,
     is_executable_program,
-    is_program_file,
+    may_be_log,
 )
 from skyledger.pipeline.environment.references import References
 from skyledger.pipeline.environment.searches import Lookups
 from skyledger.pipeline.environment.selectable_scripts import list_selectable_scripts
+from skyledger.pipeline.environment.unchecked_paths import build_unchecked_filter
 from skyledger.pipeline.environment.variables import find_variable_names, omit_login_names
 from skyledger.pipeline.imports import find_module_file, is_python_script
 from skyledger.pipeline.scripts import is_pipeline_script
@@ -80,6 +81,8 @@ class SoftwareFinder:
         with contextlib.suppress(FileNotFoundError):
             self.lookups.working_directories.add(Path.cwd())
         self._stage = spec.stages[stage_name]
+        is_unchecked = build_unchecked_filter(self._stage, directory)
+        self.lookups.is_unchecked_log = lambda path: is_unchecked(path) and may_be_log(path)
         self._parameters = spec.get_parameters(stage_name)
         self._parameter_words = references.list_words(repr(self._parameters))
         self._directory = directory
@@ -255,7 +258,7 @@ class SoftwareFinder:
     def _find_programs(self, words: Collection[str], directory: Path | None) -> list[Path]:
         self.lookups.program_words.update(words)
         self.lookups.program_paths.update(paths := self._list_paths(words, directory))
-        return [*filter(is_program_file, paths), *self._programs.find_files(words)]
+        return [*filter(self.lookups.is_named_program, paths), *self._programs.find_files(words)]
 
     def _find_joined_paths(self, sources: list[tuple[Path | None, References]]) -> list[Path]:
         """Return the programs whose directory is one word, and whose name is another."""
@@ -266,10 +269,11 @@ class SoftwareFinder:
             path for _, found in sources for path in _expand_words(found.words, None)
         }
         self.lookups.joined_roots.update(filter(os.path.isdir, roots - self.lookups.joined_roots))
-        return read_mount(  # A client may have cached a directory's attributes, but not its entries.
+        paths = read_mount(  # A client may have cached a directory's attributes, but not its entries.
             "a directory that the stage names",
             lambda: [path for root in roots for path in self._programs.find_programs_under(root, names)],
         )
+        return list(filterfalse(self.lookups.is_unchecked_log, paths))
 
     def _add_library_programs(self) -> None:
         """Cover what a library may run, by its own or the stage's name, and what those scripts name."""

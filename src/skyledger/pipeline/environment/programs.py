@@ -74,8 +74,16 @@ def is_program_file(path: Path) -> bool:
 
 def _is_log_file(path: Path) -> bool:
     """`os.open` creates a file with execute bits by default, so the mode does not identify a program."""
-    if path.suffix not in _LOG_SUFFIXES:
-        return False
+    return path.suffix in _LOG_SUFFIXES and _lacks_program_header(path)
+
+
+def may_be_log(path: Path) -> bool:
+    """Whether only the mode suggests that `path` is a program. A shell script needs no header either."""
+    has_code_suffix = path.suffix in _CODE_SUFFIXES or _is_importable(path)
+    return not has_code_suffix and os.path.isfile(path) and _lacks_program_header(path)
+
+
+def _lacks_program_header(path: Path) -> bool:
     with contextlib.suppress(OSError), path.open("rb") as file:
         return not file.read(4).startswith((b"#!", b"\x7fELF"))
     return True

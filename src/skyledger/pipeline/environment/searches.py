@@ -67,6 +67,7 @@ class Lookups:
     package_directories: set[Path] = field(default_factory=set)  # Those of libraries without a RECORD.
     interpreter_directories: set[Path] = field(default_factory=set)  # A subset of `module_directories`.
     working_directories: set[Path] = field(default_factory=set)  # Jobs may write to these.
+    is_unchecked_log: Callable[[Path], bool] = lambda _: False
 
     def iterate_searches(self) -> Iterator[DirectorySearch]:
         def may_be_program(event: EntryEvent) -> bool:
@@ -98,11 +99,14 @@ class Lookups:
                 yield DirectorySearch(
                     directory,
                     lambda path: list_entries(path) & self.joined_names,
-                    is_executable_program,
+                    lambda path: is_executable_program(path) and not self.is_unchecked_log(path),
                     is_named=True,
                 )
-        yield from _group_paths(self.program_paths, is_program_file)
+        yield from _group_paths(self.program_paths, self.is_named_program)
         yield from _group_paths(self.sourced_paths, os.path.isfile)
+
+    def is_named_program(self, path: Path) -> bool:
+        return is_program_file(path) and not self.is_unchecked_log(path)
 
     def _is_installation(self, directory: Path) -> bool:
         return directory.is_absolute() and directory not in self.working_directories
