@@ -12,3 +12,6 @@ or once a node of the site says that it is not rejoining. The second condition k
 **Cost.** A restored site starts no job until both other sites have been up once. A node's status has one more field.
 
 A node that restarts after its ledger replica has caught up no longer counts as rejoining. As a leader, it copies the decisions at the start of its term, so they precede new results in the log.
+
+**Failed attempt.** The first version read the marker in a thread, which changed every simulated schedule. One test then failed because it edits a lagging replica, and now waits. One exceeded its bound on started jobs (74 of 72, in `test_partial_reuse.py`),
+and `test_campaign_finishes_with_small_disks[900000]` met the open bug 2.19. Both depend on their schedule. The node now lists that one directory before it starts its tasks.

@@ -125,24 +125,20 @@ class RegistryNode:
 
         propagate_failure()
         self._disk_monitor.listeners.append(propagate_failure)
+        # The restore of a site marks only the ledger's directory, but rolls back both groups.
+        self._rejoin_monitor.is_rejoining = self.ledger_group.read_blank_flag()
         async with asyncio.TaskGroup() as tasks:
+            if self._rejoin_monitor.is_rejoining:
+                self.registry_group.adopt_incarnation()
+                self.ledger_group.adopt_incarnation()
+                tasks.create_task(self._rejoin_monitor.run())
             tasks.create_task(self._disk_monitor.run())
-            tasks.create_task(self._run_groups())
-            for part in (self._spool, self._registry_server, self._ledger_server):
+            tasks.create_task(self._run_registry_group())
+            for part in (self.ledger_group, self._spool, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
             for monitor in self._leadership_monitors:
                 tasks.create_task(monitor.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
-
-    async def _run_groups(self) -> None:
-        # The restore of a site marks only the ledger's directory, but rolls back both groups.
-        if is_ledger_blank := await asyncio.to_thread(self.ledger_group.read_blank_flag):
-            for group in (self.registry_group, self.ledger_group):
-                group.adopt_incarnation()
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._rejoin_monitor.run(is_ledger_blank=is_ledger_blank))
-            tasks.create_task(self._run_registry_group())
-            tasks.create_task(self.ledger_group.run())
 
     async def _run_registry_group(self) -> None:
         await self._spool.recover_files()

@@ -35,10 +35,8 @@ class RejoinMonitor:
         self._replica = replica
         self._registry = registry
 
-    async def run(self, *, is_ledger_blank: bool) -> None:
-        self.is_rejoining = is_ledger_blank
-        if is_ledger_blank:
-            await asyncio.gather(self._wait_for_copy(), *map(self._poll_peer, self._peers))
+    async def run(self) -> None:
+        await asyncio.gather(self._wait_for_copy(), *map(self._poll_peer, self._peers))
 
     async def _wait_for_copy(self) -> None:
         """R12.4: the entry with this node's nonce follows every decision that preceded its start."""
