@@ -9,8 +9,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from skyledger.pipeline.directory_changes import MAX_TIMESTAMP_SKEW_NS
-from skyledger.pipeline.environment.programs import is_data_file
+from skyledger.pipeline.environment.programs import is_data_file, list_names
+from skyledger.system.errors import InputError
 from skyledger.system.file_versions import list_traversed_paths
+
+PIP_BACKUP_TIMEOUT_S = 60  # An interrupted pip leaves its backup permanently.
 
 
 class _PathState(NamedTuple):
@@ -75,6 +78,18 @@ def find_written_path(paths: Iterable[str], start_ns: int) -> str | None:
             if not state.is_directory and start_ns <= written_ns <= time.time_ns():
                 return path
     return None
+
+
+def check_pip_backups(directories: Iterable[Path]) -> None:
+    """pip renames the old `name.dist-info` to `~ame.dist-info`, and deletes it after the installation."""
+    for directory in directories:
+        for name in list_names(directory):
+            state = name.startswith("~") and name.endswith(".dist-info") and _read_state(directory / name)
+            if state and abs(time.time() - state.changed_ns / 1e9) < PIP_BACKUP_TIMEOUT_S:
+                raise InputError(
+                    f"waiting up to {PIP_BACKUP_TIMEOUT_S} s for an installation to end, "
+                    f"because pip's backup {directory / name} exists"
+                )
 
 
 def is_renamed_since(directory: Path, start_ns: int) -> bool:

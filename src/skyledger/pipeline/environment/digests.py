@@ -16,7 +16,7 @@ from contextlib import ExitStack
 from itertools import chain
 from pathlib import Path
 
-from skyledger.pipeline.environment.changes import PathSnapshot, find_written_path
+from skyledger.pipeline.environment.changes import PathSnapshot, check_pip_backups, find_written_path
 from skyledger.pipeline.environment.data_files import DataFinder
 from skyledger.pipeline.environment.discovery import SoftwareFinder, SoftwareIndex
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError, SoftwareFile
@@ -102,7 +102,11 @@ class Environment:
         self.digest = _hash_lines(all_lines)[:-length] + self.software_digest if has_digest else ""
 
     def detect_concurrent_change(self, started_at_ns: int) -> None:
-        """The snapshots follow the measurement, so they include what has been installed since it started."""
+        """The snapshots follow the measurement, so they include what has been installed since it started.
+
+        Raises `InputError` while pip replaces a distribution, whose remaining files are then unknown.
+        """
+        check_pip_backups({item.directory for item in self._search_monitor.searches if item.is_installation})
         paths = {*map(str, self._search_monitor.known_paths), *self._code_paths} - self._infrequent_paths
         self.changed_path = self.changed_path or find_written_path(paths, started_at_ns)
 
@@ -192,7 +196,7 @@ class ImportTracker:
 
 
 def measure_environments(spec: PipelineSpec, directory: Path | None) -> list[Environment]:
-    """Blocks. Return each stage's environment. Raises `InputError` if a declared lock file is unreadable."""
+    """Blocks. Return each stage's environment. Raises `InputError` if the load must be repeated later."""
     started_at_ns = time.time_ns()
     with ExitStack() as processes:
         index = SoftwareIndex(processes)
