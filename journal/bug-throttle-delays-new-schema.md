@@ -11,3 +11,6 @@ with a liveness timeout of 800 s, the seed passed at that commit.
 **Test.** `test_max_unaccepted_jobs_does_not_delay_a_new_schema`, which has no fault and timed out before.
 
 **Cost.** Such a site can exceed the limit for up to 10 minutes, as a cut-off site does. The reserve of free space still applies.
+
+**Regression.** The first fix also lifted the limit while a schema was only on its way to the ledger, which let further blocks open.
+`test_jobs_that_are_not_reused_stop_at_max_unaccepted_jobs` showed it. The limit is now lifted only while the leader withholds the schema.

@@ -48,6 +48,7 @@ class SiteCampaignState(StoredArray):
 class SiteCampaign:
     def __init__(self, site: str, ledger: Campaign, state: SiteCampaignState) -> None:
         self.site = site
+        self.awaits_inheritance = False  # Not replicated: set while the leader withholds a schema (R17.5).
         self.ledger = ledger
         self.state = state
         self.name = ledger.name

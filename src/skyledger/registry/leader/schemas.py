@@ -42,7 +42,8 @@ class SchemaProposer:
         elif campaign.ledger.catalog_schema is None and (
             schema := self._reuser.reused_schemas.get(campaign.name) or campaign.find_sealed_schema()
         ):
-            if self._awaits_inheritance(campaign, schema):
+            campaign.awaits_inheritance = self._awaits_inheritance(campaign, schema)
+            if campaign.awaits_inheritance:
                 return RETRY_INTERVAL_S
             await self._link.propose_command(FixCatalogSchema(campaign.name, schema))
         return None

@@ -84,7 +84,7 @@ class RunQueue:
         """Apply `max_unaccepted_jobs`, unless no checkpoint can lower the number of unaccepted jobs."""
         campaign, ledger = self._campaign, self._campaign.ledger
         self._is_throttled = can_checkpoint and campaign.exceeds_unaccepted_limit()
-        if self._is_throttled and ledger.spec.reuse and ledger.catalog_schema is None:
+        if self._is_throttled and campaign.awaits_inheritance and ledger.catalog_schema is None:
             # R17.5: a sealed shard waits for a schema, which waits for the inputs of the unmatched shards.
             self._is_throttled = campaign.find_sealed_schema() is None
 
