@@ -30,3 +30,16 @@ def test_unbuffered_output_is_complete_after_the_command_was_suspended():
         os.waitpid(process.pid, os.WUNTRACED)
         process.send_signal(signal.SIGCONT)
         assert path in json.load(output)["error"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("unbuffered", ["", "1"])
+def test_full_output_device_gives_exit_code_1(unbuffered):
+    with open("/dev/full", "wb") as output:
+        result = subprocess.run(
+            [*SKYLEDGER_COMMAND, "--version"],
+            stdout=output,
+            stderr=subprocess.PIPE,
+            env=os.environ | {"PYTHONUNBUFFERED": unbuffered},
+        )
+    assert result.returncode == 1 and b"No space left on device" in result.stderr

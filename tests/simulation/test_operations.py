@@ -55,6 +55,20 @@ async def test_a_drained_site_gets_no_block_even_if_it_has_the_only_share(cluste
 
 
 @pytest.mark.slow
+@simulate_cluster(shares=(1, 0, 0), policy=NO_AUTOMATIC_FENCE)
+async def test_a_silent_site_does_not_replace_a_drained_one(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    await drain_site(cluster, LYRA)
+    cluster.destroy_site(NORTHMOOR)
+    while not (await cluster.operators[WESTHAVEN].get_status()).sites[NORTHMOOR].stale:
+        await asyncio.sleep(POLL_INTERVAL_S)
+    await cluster.submit_campaign("dr2", WESTHAVEN)
+    assert {record.owner for record in cluster.campaign.records.values()} == {WESTHAVEN}
+    await cluster.wait_for_acceptance()  # Its copies would need a second site in service.
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("remedy", ["worker", "fence"])
 def test_a_drain_without_workers_waits_for_a_worker_or_a_fence(remedy: str) -> None:
     @simulate_cluster(policy=Policy(fence_after_s=15), pipeline={"job_seconds": 1})

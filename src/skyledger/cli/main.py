@@ -12,7 +12,7 @@ import typer
 
 from skyledger.cli.common import print_diagnostic, print_json
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
-from skyledger.system.streams import buffer_standard_output
+from skyledger.system.streams import buffer_standard_output, flush_standard_output
 from skyledger.system.version import compute_build_id
 
 # The "module:function" of each command. A command starts quickly because only its own module is imported.
@@ -87,6 +87,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
         if "--json" in arguments:
             print_json(_describe_error(error))
         sys.exit(error.exit_code)
+    finally:
+        flush_standard_output()
 
 
 def _check_encoding(arguments: list[str]) -> None:

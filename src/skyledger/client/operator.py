@@ -70,7 +70,10 @@ def _select_shares(shares: dict[str, float], graph: BlockGraph, status: Status) 
     """Leave out the sites that are drained or fenced, unless some job can run nowhere else."""
     serving_sites = [name for name, site in status.sites.items() if not (site.drain or site.fenced)]
     selected = {name: share for name, share in shares.items() if share and name in serving_sites}
-    selected = selected or dict.fromkeys(serving_sites, 1.0)  # Reassignment would give them every block.
+    if not selected:  # Reassignment would give every block to the sites that can run it.
+        connected_sites = [name for name in serving_sites if not status.sites[name].stale]
+        working_sites = [name for name in connected_sites if status.sites[name].worker_count]
+        selected = dict.fromkeys(working_sites or connected_sites, 1.0)
     return selected if selected and not any(map(selected.keys().isdisjoint, graph.site_sets)) else shares
 
 

@@ -1,6 +1,7 @@
 """The standard streams of a process."""
 
 import io
+import os
 import sys
 
 
@@ -13,3 +14,12 @@ def buffer_standard_output() -> None:
     if stream and stream is sys.stdout and isinstance(stream.buffer, io.RawIOBase):
         buffer = io.BufferedWriter(io.FileIO(stream.fileno(), "w", closefd=False))
         sys.stdout = io.TextIOWrapper(buffer, stream.encoding, stream.errors, line_buffering=True)
+
+
+def flush_standard_output() -> None:
+    """Exit with code 1 if that fails. The interpreter's own flush would exit with code 120."""
+    try:
+        print(end="", flush=True)
+    except OSError as error:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        sys.exit(f"error: cannot write to standard output: {error.strerror}")
