@@ -154,3 +154,16 @@ def test_digest_omits_a_directory_with_the_name_of_a_jobs_own(tmp_path, monkeypa
     digest = installation.measure_stage(WRAPPER).digest
     installation.write_files({"data/ledger": "22"})
     assert installation.measure_stage(WRAPPER).digest == digest
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a shell script needs neither suffix nor header"
+)
+def test_executable_log_without_a_suffix_is_no_software(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    source = "import subprocess; open('ROOT/run/history', 'a')"
+    installation.write_files(build_stage_file(source) | {"run/history": ""})
+    (tmp_path / "run/history").chmod(0o755)
+    environment = installation.measure_stage(FUNCTION)
+    installation.edit_file("run/history")
+    assert not environment.detect_change()
