@@ -167,3 +167,38 @@ def test_executable_log_without_a_suffix_is_no_software(tmp_path, monkeypatch):
     environment = installation.measure_stage(FUNCTION)
     installation.edit_file("run/history")
     assert not environment.detect_change()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="one step's output may be another's input")
+@pytest.mark.parametrize(
+    ("source", "name"),
+    [
+        ("tool > ROOT/output/qa$1.png", "output/qa1.png"),
+        ("tool >> ROOT/run_log.csv", "run_log.csv"),
+        ('tool --settings "$1"', "timings.csv"),
+    ],
+)
+def test_digest_omits_an_output_with_an_absolute_path(tmp_path, monkeypatch, source, name):
+    installation = Installation(tmp_path, monkeypatch)
+    settings = '{"output_file": "ROOT/timings.csv"}'
+    installation.write_files(build_wrapper_file(source) | {"etc/settings.json": settings, name: "1"})
+    stage = {"command": ["./wrapper.sh", f"{tmp_path}/etc/settings.json"]}
+    digest = installation.measure_stage(stage).digest
+    installation.edit_file(name)
+    assert installation.measure_stage(stage).digest == digest
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a message is recognized only in `raise`")
+def test_digest_omits_a_file_that_only_a_log_message_names(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files(build_stage_file("print('see README.md')") | {"pipeline/README.md": "1"})
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.edit_file("pipeline/README.md")
+    assert installation.measure_stage(FUNCTION).digest == digest
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a process substitution may print any script")
+def test_script_with_a_generated_header_selects_no_other_script(tmp_path):
+    for name in ("patch.sh", "flat.sh"):
+        (tmp_path / name).touch()
+    assert not pin_stage(tmp_path, "cat <(env) template > step; sh step").image.reachable_scripts

@@ -6,6 +6,8 @@ import threading
 
 import pytest
 
+from skyledger.pipeline.environment.adjacent_files import find_adjacent_paths
+from skyledger.pipeline.environment.references import References
 from tests.pipeline.test_environment import (
     FUNCTION,
     WRAPPER,
@@ -465,6 +467,22 @@ def test_digest_omits_a_directory_that_is_joined_to_another_root(installation, s
         (FUNCTION, "HERE = Path(__file__).parent\nHERE.parent / 'flats' / name", "flats/g.txt"),
         (FUNCTION, "HERE = dirname(__file__)\njoin(HERE, os.pardir, 'flats', 'g.txt')", "flats/g.txt"),
         (FUNCTION, "HERE = dirname(__file__)\n'%s/g.txt' % HERE", "pipeline/g.txt"),
+        (FUNCTION, "open(f'ROOT/output/flat{band}.txt')", "output/flatg.txt"),
+        (FUNCTION, "open(f'ROOT/logs/night_{night}.txt')", "logs/night_1.txt"),
+        (WRAPPER, "tool ROOT/scratch/flat$BAND.txt", "scratch/flatg.txt"),
+        (WRAPPER, "tool ROOT/tmp/run$1/g.txt", "tmp/run1/g.txt"),
+        (FUNCTION, "path = Path(__file__).parent / name\ntop = path.parent\ntop.parent / 'flats'", FLAT),
+        (
+            FUNCTION,
+            "top = Path(__file__).parent\ndef read(top):\n top = top / name\ntop.parent / 'flats'",
+            FLAT,
+        ),
+        (FUNCTION, "top = Path(__file__).parent / os.pardir\ntop / 'flats'", FLAT),
+        (FUNCTION, "join(find_directory(), 'g.txt')\nraise OSError('g.txt is empty')", "pipeline/g.txt"),
+        (FUNCTION, "raise SystemExit(run('--gain g.txt'))", "pipeline/g.txt"),
+        (FUNCTION, "import kernel\nraise OSError('cannot build kernel.pyx')", "pipeline/kernel.pyx"),
+        (FUNCTION, "join(find_directory(), 'flats', './g/flat.txt')", "pipeline/flats/g/flat.txt"),
+        (FUNCTION, "join(find_directory(), '../flats/g.txt')", "flats/g.txt"),
     ],
 )
 def test_digest_covers_a_path_in_any_notation(installation, monkeypatch, stage, source, name):
@@ -486,6 +504,21 @@ def test_digest_covers_a_path_in_any_notation(installation, monkeypatch, stage, 
         (WRAPPER, 'tool "$PREFIX"ROOT/data', "data/ledger"),
         (WRAPPER, "tool  # Tested on ROOT/data", "data/ledger"),
         (WRAPPER, 'HERE=$(dirname "$0"); tool > "$HERE/logs/job$1.txt"', "pipeline/logs/job1.txt"),
+        (FUNCTION, "open(f'ROOT/logs/job{key}.txt', 'a')", "logs/job1.txt"),
+        (WRAPPER, "tool > ROOT/tmp/job$1", "tmp/job1"),
+        (WRAPPER, "tool > ROOT/scratch/cal.$$", "scratch/cal.1"),
+        (
+            FUNCTION,
+            "HERE = Path(__file__).parent\npath = HERE / name\npath.parent\nHERE / 'data'",
+            "data/ledger",
+        ),
+        (
+            FUNCTION,
+            "dirname(path)\njoin(HERE, 'data')\nHERE = dirname(__file__)\npath = join(HERE, name)",
+            "data/ledger",
+        ),
+        (FUNCTION, "raise ValueError('unknown band; see README.md for a list')", "pipeline/README.md"),
+        (FUNCTION, "raise ValueError(f'unknown band {band}; check visits.csv')", "pipeline/visits.csv"),
     ],
 )
 def test_digest_omits_a_path_that_no_job_reads(installation, stage, source, name):
@@ -521,3 +554,27 @@ def test_digest_covers_a_table_with_the_word_log_unless_it_is_unchecked(installa
     digest = installation.measure_stage(stage).digest
     installation.write_files(dict.fromkeys(["job_log.csv", "job_log.txt", "out_log.csv"], "22"))
     assert installation.check_coverage(stage, "obs_log.csv").digest == digest
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        '{"token_file": "ROOT/archive.jwt", "flat": "ROOT/FLAT"}',
+        "archive:\n  password-file: ROOT/archive.jwt\nflat: ROOT/FLAT",
+        "TOKEN_FILE ROOT/archive.jwt\nPSF_SIGNATURE_FILE ROOT/FLAT",
+    ],
+)
+def test_digest_omits_a_credential_that_an_undeclared_settings_file_names(installation, settings):
+    installation.write_files({"etc/settings": settings.replace("FLAT", FLAT), "archive.jwt": "first"})
+    stage = FUNCTION | {"parameters": {"settings": f"{installation.root}/etc/settings"}}
+    digest = installation.measure_stage(stage).digest
+    installation.write_files({"archive.jwt": "second"})
+    assert installation.check_coverage(stage, FLAT).digest == digest
+
+
+def test_words_that_name_no_entry_of_the_codes_directory_cost_no_stat_call(installation, monkeypatch):
+    words = {f"word{index}" for index in range(100)} | {"gain.txt"}
+    directory, tested_paths, is_file = installation.root / "pipeline", [], os.path.isfile
+    monkeypatch.setattr(os.path, "isfile", lambda path: tested_paths.append(path) or is_file(path))
+    names = find_adjacent_paths([(directory, References(words=words, is_code=True))], set(), directory)
+    assert list(names) == tested_paths == [directory / "gain.txt"]

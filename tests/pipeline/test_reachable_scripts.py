@@ -95,6 +95,8 @@ def list_differences(spec, earlier):
         ('s=$(cat x); sed -n -e 1p -e 2p < "$s" 1> step; sh step', SHELL),
         ('s=$(cat x); sed -ne1p "$s" footer > step; sh step', SHELL),
         ('s=$(cat x); /bin/cat "$s" footer 2>/dev/null > step; sh step', SHELL),
+        ('sed $OPTIONS "s/a/$VALUE/" template > step.sh; sh step.sh', set()),
+        ('sed $OPTIONS "s/a/$VALUE/" "$(cat x)" footer > step.sh; sh step.sh', SHELL),
         ('sed "s/@BAND@/$1/" < template > step.sh; sh step.sh', set()),
         ('cat template | sed -E -e "s/A/$1/" --expression "s/B/$(cat x)/" > step.sh; sh step.sh', set()),
         ('cat "$(cat x)" | fit; sed s/a/b/g < template > step.sh; sh step.sh', set()),

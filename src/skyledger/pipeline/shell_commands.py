@@ -46,6 +46,7 @@ _OPTION_WITH_VALUE = re.compile(r"(?!-[eluxvBm]+$)[-+]-?\w[\w-]*")  # Any but th
 _PYTHON_FLAGS = re.compile("-[bBdEIOPqsSuv]+")
 _PYTHON_PROGRAM_OPTION = re.compile(r"-[bBdEIOPqsSuv]*(?:c|m[\w.]+)")
 _SED_SCRIPT_OPTION = re.compile("-[Enrsuz]*[ef]|--expression|--file")
+_SED_SUBSTITUTION = re.compile(r"s/.*/g?")  # It may follow a variable that holds options.
 _SCRIPT_NAME = re.compile(r".*\.(?:py|[a-z]*sh|pl|R|jl)")
 
 
@@ -264,6 +265,7 @@ def _list_copied_paths(words: list[str], input_paths: list[str]) -> list[str]:
         scripts = [word for option, word in pairwise(words) if _SED_SCRIPT_OPTION.fullmatch(option)]
         has_script_option = any(map(_SED_SCRIPT_OPTION.match, words))
         operands = [word for word in operands if word not in scripts] if has_script_option else operands[1:]
+        operands = [word for word in operands if not _SED_SUBSTITUTION.fullmatch(word)]
     return operands + input_paths if "-" in words else operands or input_paths
 
 

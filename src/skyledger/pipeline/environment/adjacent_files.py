@@ -5,7 +5,7 @@ import os
 import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import partial
-from itertools import groupby
+from itertools import groupby, islice
 from pathlib import Path
 
 from skyledger.pipeline.environment.computed_names import list_shell_patterns
@@ -53,9 +53,11 @@ def find_adjacent_paths(
     joined_paths |= {f"{word}*" for word in words if "/" in word and word.endswith(("-", "_"))}
     patterns = set[str]().union(*(found.name_patterns for _, found in sources))
     # Code has many ways to find its location, so a file that it names counts without evidence of one.
-    code_words = setting_words.union(*(found.words for _, found in sources if found.is_code))
+    code_words = setting_words.union(
+        *(found.words - found.message_words for _, found in sources if found.is_code)
+    )
     for root in _list_code_directories(sources, pipeline_directory) - roots:
-        names |= {path: path.name for path in _iterate_named_files(root, code_words)}
+        names |= {path: path.name for path in _iterate_named_files(root, code_words, lists_entries=True)}
     for root in roots:
         names |= {path: path.name for path in _iterate_named_files(root, words)}
         names |= {Path(os.path.normpath(root / pattern)): pattern for pattern in patterns}
@@ -80,13 +82,34 @@ def _list_code_directories(
     }
 
 
-def _iterate_named_files(root: Path, words: set[str]) -> Iterator[Path]:
-    """One word may name a directory, and another a file in it."""
+def _iterate_named_files(root: Path, words: set[str], *, lists_entries: bool = False) -> Iterator[Path]:
+    """One word may name a directory, and another a file in it.
+
+    `lists_entries` saves a `stat` call for each word, but misses an automount point that is not mounted.
+    """
+    relative_paths = [word.lstrip("/") for word in words if word.strip("/.")]
     directories = {root}
     for _ in range(MAX_JOINED_DIRECTORIES + 1):
-        paths = [parent / word.lstrip("/") for parent in directories for word in words if word.strip("/.")]
+        paths = [
+            parent / item
+            for parent in directories
+            for item in (_select_listed_paths(parent, relative_paths) if lists_entries else relative_paths)
+        ]
         yield from filter(os.path.isfile, paths)
         directories = set(filter(os.path.isdir, paths))
+
+
+def _select_listed_paths(directory: Path, relative_paths: list[str]) -> list[str]:
+    """Return the paths that start with an entry of `directory`, or all if it is unreadable or large."""
+    try:
+        with os.scandir(directory) as entries:
+            names = [entry.name.lower() for entry in islice(entries, len(relative_paths) + 1)]
+    except OSError:  # A directory may permit access by name only.
+        return relative_paths
+    if len(names) > len(relative_paths):
+        return relative_paths
+    first_components = {*names, ".", ".."}  # In lower case, since a filesystem may ignore case.
+    return [path for path in relative_paths if path.partition("/")[0].lower() in first_components]
 
 
 def uses_script_path(text: str) -> bool:

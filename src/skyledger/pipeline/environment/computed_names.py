@@ -23,6 +23,10 @@ _OWN_DIRECTORY = re.compile(r"\bsys\.path\[0\](?! *=[^=])")
 _PARENT_STEP = re.compile(
     r"""\.parent\b|\bdirname\b|\bpardir\b|%/\*|\.parents\[(\d)|(?<=[/"'])\.\.(?![.\w]|/[\w$%{*])"""
 )
+# The end of `ROOT / name` or `join(ROOT, name)`. A constant may be ".." or empty.
+_CHILD_PATH = re.compile(
+    r"""(?:/|\bjoin\([\w.]+,) *(?:(?!.*pardir)[a-z][\w.]*|f?["'][\w{][^"'/]*["'])\)? *$"""
+)
 MAX_CAMPAIGN_BYTES = 1 << 20
 
 
@@ -33,7 +37,10 @@ def normalize_own_path(source: str) -> str:
 
 def count_ancestors(text: str, location_names: Collection[str]) -> int:
     """Return how many levels `text` ascends from its directory, also through `location_names`."""
-    levels = dict.fromkeys(location_names, 1) | {"__file__": 0, "$0": 0, "BASH_SOURCE": 0}
+    child_names = _find_child_names(text, location_names)
+    levels = dict.fromkeys(location_names, 1) | dict.fromkeys(
+        [*child_names, "__file__", "$0", "BASH_SOURCE"], 0
+    )
     highest_level = 1
     for line in text.splitlines():
         assignment = _ASSIGNMENT.match(line)
@@ -42,8 +49,18 @@ def count_ancestors(text: str, location_names: Collection[str]) -> int:
             level = max(starts) + sum(int(index or 0) + 1 for index in _PARENT_STEP.findall(line))
             highest_level = max(level, highest_level)
             if assignment and assignment[1] in location_names:
-                levels[assignment[1]] = level
+                levels[assignment[1]] = max(level - (assignment[1] in child_names), 0)
     return highest_level - 1
+
+
+def _find_child_names(text: str, location_names: Collection[str]) -> set[str]:
+    """Return the `location_names` whose every value in `text` is a child path, as `ROOT / name` is."""
+    child_names, other_names = set[str](), set[str]()
+    for name, value in _ASSIGNMENT.findall(text):
+        words = re.findall(r"\w+", value.replace("os.path.", ""))
+        if name in location_names and any(word in location_names for word in words):
+            (child_names if name not in words and _CHILD_PATH.search(value) else other_names).add(name)
+    return child_names - other_names
 
 
 def join_format_strings(nodes: Iterable[ast.AST]) -> str:

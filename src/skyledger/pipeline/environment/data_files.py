@@ -37,7 +37,12 @@ from skyledger.pipeline.environment.computed_names import (
 )
 from skyledger.pipeline.environment.discovery import MAX_SETTINGS_BYTES
 from skyledger.pipeline.environment.libraries import OpaqueEnvironmentError
-from skyledger.pipeline.environment.literal_paths import PATH, list_python_paths, list_shell_paths
+from skyledger.pipeline.environment.literal_paths import (
+    PATH,
+    list_message_words,
+    list_python_paths,
+    list_shell_paths,
+)
 from skyledger.pipeline.environment.mounts import read_mount
 from skyledger.pipeline.environment.programs import is_code_file
 from skyledger.pipeline.environment.references import References
@@ -62,6 +67,8 @@ _TABLE_LOG_WORD = re.compile(r"(?<=[_-])log(?=\.(e?csv|tsv|fits|parquet)$)", re.
 # Precedes a path inside a value, as in `@/list`, `-c/file` and `--flats=/a,/b`.
 _PATH_PREFIX = re.compile(r"(?:^-\w|[@=,:]|file://)(?=~?/[^/])")
 _PATH_SUFFIX = re.compile(r"[_-]?(file(name)?|path|dir(ectory)?)$", re.IGNORECASE)
+# A key and its absolute path in JSON, YAML, TOML, INI or a list of `KEY value` lines.
+_PATH_SETTING = re.compile(r"""(?<![\w./-])([\w-]++)["']?[ \t]*+[:=]?[ \t]*+["']?(?<![\w-])(~?/[^\s"',;]+)""")
 _PARENT_ACCESS = re.compile(r"\.parent\b|\bdirname\b|\.parents\[(\d)")
 _PATTERN_COMPONENTS = re.compile(r"/[^/*]*\*.+")  # From the first with an asterisk that text follows.
 _PLACEHOLDER_START = re.compile(r"[{%*?$]")
@@ -142,7 +149,11 @@ class DataFinder:
         if not self._is_undeclared_input(path, path) or is_code_file(path) or not os.access(path, os.R_OK):
             return []
         paths = filter(self._is_checked_root, _resolve_paths(_parse_file(path, {}, set()).words))
-        return list(filter(os.path.isfile, paths))
+        if not (file_paths := list(filter(os.path.isfile, paths))):
+            return []  # Otherwise `path` is small enough to read.
+        settings = dict(_PATH_SETTING.findall(path.read_text(errors="replace")))
+        credential_paths = _find_credential_paths(settings)
+        return [item for item in file_paths if item not in credential_paths]
 
     def _describe_root(
         self, root: Path, name: str, software_paths: Collection[str], *, is_required: bool
@@ -252,7 +263,9 @@ def _parse_text(
         source = normalize_own_path(python_path.read_bytes().decode("latin-1"))
         nodes, text = parse_nodes(source.encode("latin-1")), normalize_own_path(text)
         found.uses_own_path = "__file__" in text
-        found.words |= {f"{name.replace('.', '/')}.pyx" for name in found.modules}  # For `pyximport`.
+        cython_names = {f"{name.replace('.', '/')}.pyx" for name in found.modules}  # For `pyximport`.
+        found.words |= cython_names
+        found.message_words = list_message_words(nodes) - cython_names
         if found.uses_own_path:  # As in `Path(__file__).with_suffix(".yaml")`.
             found.words |= {python_path.stem + word for word in found.words if word.startswith(".")}
         found.words |= {word.lstrip("~/") for word in references.list_words(join_format_strings(nodes))}

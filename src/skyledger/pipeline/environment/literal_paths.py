@@ -5,6 +5,7 @@ import os
 import re
 from collections.abc import Collection, Iterator
 
+from skyledger.pipeline.environment.references import list_words
 from skyledger.pipeline.generated_scripts import remove_comments
 
 # Matches a path, with any expression that it continues, as in f"{root}/data" and root + "/data".
@@ -14,12 +15,14 @@ _SHELL_PATH = re.compile(
 )
 # A name that a job completes in a temporary directory, such as `/tmp/job$$`, is no input.
 _TEMPORARY_NAME = re.compile(r"((/var)?/tmp|/dev/shm)?/[^/]*[{%*?$]")
+# Nor is a file name that it completes with its process ID, or in a directory such as `logs`.
+_JOB_FILE_NAME = re.compile(r"[^{%*?$]*(\$\$|/(logs?|te?mp)/[^/{%*?$]+[{%$])[^/]*")
 
 
 def list_shell_paths(text: str) -> set[str]:
     """Return the words of `text` that start with a slash, with their wildcards and without their quotes."""
     paths = map("".join, _SHELL_PATH.findall(remove_comments(text)))
-    return {path for path in paths if not _TEMPORARY_NAME.match(path)}
+    return {path for path in paths if not (_TEMPORARY_NAME.match(path) or _JOB_FILE_NAME.fullmatch(path))}
 
 
 def list_python_paths(nodes: Collection[ast.AST]) -> set[str]:
@@ -28,6 +31,21 @@ def list_python_paths(nodes: Collection[ast.AST]) -> set[str]:
     for text in _iterate_strings(nodes):
         paths |= list_shell_paths(text) | {path for prefix, path in PATH.findall(text) if not prefix}
     return paths
+
+
+def list_message_words(nodes: Collection[ast.AST]) -> set[str]:
+    """Return the words that occur only in the literal messages of `raise` statements."""
+    messages: set[ast.AST] = set()
+    for node in nodes:
+        match node:
+            case ast.Raise(ast.Call(args=[message])):
+                messages.update(_list_parts(message) or [message])
+    constants = [
+        node for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str | bytes)
+    ]
+    other_text = " ".join(str(node.value) for node in constants if node not in messages)
+    words = list_words(" ".join(str(node.value) for node in constants if node in messages))
+    return {word for word in words if word not in other_text}
 
 
 def _iterate_strings(nodes: Collection[ast.AST]) -> Iterator[str]:

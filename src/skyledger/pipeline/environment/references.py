@@ -57,6 +57,7 @@ class References:
     required_modules: set[str] = field(default_factory=set)  # If one is not found, inspection has failed.
     words: set[str] = field(default_factory=set)  # Each may name a program, a file or a directory.
     sourced_words: set[str] = field(default_factory=set)  # Each may name a file that a shell executes.
+    message_words: set[str] = field(default_factory=set)  # The `words` that only error messages have.
     variable_names: set[str] = field(default_factory=set)
     is_code: bool = False  # Otherwise the source is a settings or data file.
     executes_files: bool = False  # The code may start a program, or load code by its path.
