@@ -7,6 +7,7 @@ import pytest
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.raft.nonces import get_incarnation
+from skyledger.registry.spool import RowSpool
 from tests.simulation.scripting import count_done_jobs, simulate_cluster
 from tests.simulation.settings import LYRA, ONLY_LYRA
 
@@ -29,6 +30,21 @@ async def submit_and_isolate(cluster):
     return cluster.list_hosts(LYRA, Role.REGISTRY)
 
 
+async def elect_leader(cluster, host):
+    while (leader := cluster.find_leader(LYRA)) is not host:
+        leader.kill()
+        await asyncio.sleep(3)
+        leader.start()
+        await asyncio.sleep(3)
+
+
+async def reboot_hosts(hosts):
+    for host in hosts:
+        host.lose_power()
+        host.start()
+    await asyncio.sleep(5)
+
+
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
 async def test_a_restored_site_starts_no_job_until_it_has_rejoined_the_ledger(cluster):
     hosts = await submit_and_isolate(cluster)
@@ -48,11 +64,7 @@ async def test_a_cut_off_site_works_after_a_reboot_under_a_leader_with_a_blank_l
         host.start()
     restart_as_restored([blank_host])
     await asyncio.sleep(5)
-    while (leader := cluster.find_leader(LYRA)) is not blank_host:
-        leader.kill()
-        await asyncio.sleep(3)
-        leader.start()
-        await asyncio.sleep(3)
+    await elect_leader(cluster, blank_host)
     cluster.add_worker(LYRA, 2)
     await cluster.wait_until(lambda: count_done_jobs(cluster, LYRA), "lyra has done a job")
     assert cluster.find_leader(LYRA) is blank_host and not blank_host.node.ledger_group.is_voter
@@ -75,3 +87,73 @@ async def test_only_a_restored_directory_takes_its_incarnation_from_the_cluster_
     restart_as_restored(hosts, reboot=False)
     await cluster.wait_until(lambda: all(host.is_voter for host in hosts), "lyra has rejoined")
     assert list_incarnations() == [1] * 6
+
+
+async def check_staged_restore(cluster, leader_index):
+    """The first node's ledger replica catches up alone, and the node reboots before the site's election."""
+    first_host, *others = hosts = await submit_and_isolate(cluster)
+    restart_as_restored(hosts)
+    for host in others:
+        host.kill()
+    cluster.heal_site(LYRA)
+    await asyncio.sleep(15)
+    assert first_host.node.ledger_group.is_voter
+    cluster.isolate_site(LYRA)
+    await reboot_hosts(hosts)
+    await elect_leader(cluster, hosts[leader_index])
+    cluster.add_worker(LYRA, 2)
+    await asyncio.sleep(15)
+    assert cluster.find_leader(LYRA) is hosts[leader_index] and not cluster.pipeline.start_counts
+    cluster.heal_site(LYRA)
+    await cluster.finish_campaign()
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_restored_site_starts_no_job_under_a_restarted_leader(cluster):
+    await check_staged_restore(cluster, 0)
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_restored_site_starts_no_job_with_a_restarted_follower(cluster):
+    await check_staged_restore(cluster, 1)
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_site_that_has_rejoined_works_after_a_reboot_while_cut_off(cluster):
+    hosts = await submit_and_isolate(cluster)
+    restart_as_restored(hosts)
+    cluster.heal_site(LYRA)
+    await asyncio.sleep(15)
+    cluster.isolate_site(LYRA)
+    await reboot_hosts(hosts)
+    cluster.add_worker(LYRA, 2)
+    await cluster.wait_until(lambda: count_done_jobs(cluster, LYRA), "lyra has done a job")
+
+
+@simulate_cluster(worker_count=0)
+async def test_a_node_that_is_killed_in_spool_recovery_takes_the_incarnation_of_its_restore(cluster):
+    await asyncio.sleep(5)
+    host = cluster.list_hosts(LYRA, Role.REGISTRY)[0]
+    cluster.config.incarnations[host.name] = 1
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(RowSpool, "recover_files", lambda _: asyncio.Event().wait())
+        restart_as_restored([host])
+        await asyncio.sleep(15)
+        assert host.node.ledger_group.is_voter
+    await reboot_hosts([host])
+    assert get_incarnation(host.node.ledger_group.nonce) == 1
+    assert get_incarnation(host.node.registry_group.nonce) == 1
+
+
+@simulate_cluster(worker_count=0)
+async def test_a_rejoining_node_keeps_its_incarnation_if_it_gets_its_successors_cluster_file(cluster):
+    await asyncio.sleep(5)
+    first_host, *others = hosts = cluster.list_hosts(LYRA, Role.REGISTRY)
+    restart_as_restored(hosts)
+    for host in others:
+        host.kill()
+    await asyncio.sleep(15)
+    cluster.config.incarnations[first_host.name] = 1
+    await reboot_hosts([first_host])
+    groups = (first_host.node.registry_group, first_host.node.ledger_group)
+    assert [get_incarnation(group.nonce) for group in groups] == [0, 0]

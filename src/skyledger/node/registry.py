@@ -95,7 +95,13 @@ class RegistryNode:
         spool_directory = SpoolDirectory(self._disk_monitor.disk, runtime_disk)
         self._spool = RowSpool(name, network, spool_directory, self.registry_group, self.registry)
         self._rejoin_monitor = RejoinMonitor(
-            network, self.registry_group.peers, self.ledger_group, self.ledger, self.registry
+            network,
+            self._disk_monitor.disk,
+            cluster.get_incarnation(name),
+            self.registry_group,
+            self.ledger_group,
+            self.ledger,
+            self.registry,
         )
         self._registry_server = RegistryServer(
             name,
@@ -125,16 +131,12 @@ class RegistryNode:
 
         propagate_failure()
         self._disk_monitor.listeners.append(propagate_failure)
-        # The restore of a site marks only the ledger's directory, but rolls back both groups.
-        self._rejoin_monitor.is_rejoining = self.ledger_group.read_blank_flag()
+        self._rejoin_monitor.recover_state()
         async with asyncio.TaskGroup() as tasks:
-            if self._rejoin_monitor.is_rejoining:
-                self.registry_group.adopt_incarnation()
-                self.ledger_group.adopt_incarnation()
-                tasks.create_task(self._rejoin_monitor.run())
             tasks.create_task(self._disk_monitor.run())
             tasks.create_task(self._run_registry_group())
-            for part in (self.ledger_group, self._spool, self._registry_server, self._ledger_server):
+            tasks.create_task(self._run_ledger_group(tasks))
+            for part in (self._spool, self._registry_server, self._ledger_server):
                 tasks.create_task(part.run())
             for monitor in self._leadership_monitors:
                 tasks.create_task(monitor.run())
@@ -143,6 +145,12 @@ class RegistryNode:
     async def _run_registry_group(self) -> None:
         await self._spool.recover_files()
         await self.registry_group.run(self._spool.restore_files)
+
+    async def _run_ledger_group(self, tasks: asyncio.TaskGroup) -> None:
+        if self._rejoin_monitor.is_rejoining:
+            await self._rejoin_monitor.store_marker()
+            tasks.create_task(self._rejoin_monitor.run())
+        await self.ledger_group.run()
 
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""

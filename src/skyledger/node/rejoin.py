@@ -1,15 +1,19 @@
 """Tracks whether a restore may have removed decisions from the site's copy of the ledger."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.rpc import Network, RpcError
+from skyledger.node.stamp import write_file
 from skyledger.protocol.operator import GET_NODE_STATUS
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.machine import RegistryMachine
+from skyledger.system.disk import Disk, is_disk_full, is_out_of_descriptors
 
+MARKER_PREFIX = "rejoining."  # The suffix is the incarnation with which the node started blank.
 POLL_INTERVAL_S = 0.25
 POLL_TIMEOUT_S = 2.0
 
@@ -18,25 +22,62 @@ class RejoinMonitor:
     """A restored site starts with a blank ledger replica on every node.
 
     Any other blank node has a peer that is not rejoining, so a cut-off site keeps working (P3).
+    The replica may vote long before the site's copy is current, so a marker file persists the state.
     """
 
     def __init__(
         self,
         network: Network,
-        peers: list[str],
+        disk: Disk,
+        incarnation: int,
+        registry_group: RaftGroup[Any],
         ledger_group: RaftGroup[Any],
         replica: LedgerMachine,
         registry: RegistryMachine,
     ) -> None:
         self.is_rejoining = True
         self._network = network
-        self._peers = peers
+        self._disk = disk
+        self._marker_path = f"{MARKER_PREFIX}{incarnation}"
+        self._is_ledger_blank = False
+        self._registry_group = registry_group
         self._ledger_group = ledger_group
         self._replica = replica
         self._registry = registry
 
+    def recover_state(self) -> None:
+        """Call before the groups run. It blocks."""
+        self._is_ledger_blank = self._ledger_group.read_blank_flag()
+        marker_paths = self._list_markers()
+        self.is_rejoining = self._is_ledger_blank or bool(marker_paths)
+        # The restore of a site marks only the ledger's directory, but rolls back both groups.
+        if self._is_ledger_blank or self._marker_path in marker_paths:
+            self._registry_group.adopt_incarnation()
+            self._ledger_group.adopt_incarnation()
+
+    async def store_marker(self) -> None:
+        """Call before the ledger's group runs, because the group clears its blank flag."""
+        if self._is_ledger_blank:
+            await _retry_disk_call(lambda: write_file(self._disk, self._marker_path, b""))
+
     async def run(self) -> None:
-        await asyncio.gather(self._wait_for_copy(), *map(self._poll_peer, self._peers))
+        peers = self._registry_group.peers
+        await asyncio.gather(self._wait_for_copy(), self._remove_markers(), *map(self._poll_peer, peers))
+
+    def _list_markers(self) -> list[str]:
+        return [name for name in self._disk.list_directory("") if name.startswith(MARKER_PREFIX)]
+
+    async def _remove_markers(self) -> None:
+        """The registry's log has stored the adopted incarnation once this node votes."""
+
+        def remove_files() -> None:
+            for path in self._list_markers():
+                self._disk.remove_file(path)
+            self._disk.sync_directory("")
+
+        while self.is_rejoining or not self._registry_group.is_voter:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        await _retry_disk_call(remove_files)
 
     async def _wait_for_copy(self) -> None:
         """R12.4: the entry with this node's nonce follows every decision that preceded its start."""
@@ -53,3 +94,14 @@ class RejoinMonitor:
                 status = await self._network.call(peer, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
                 self.is_rejoining &= status.is_rejoining
             await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def _retry_disk_call(function: Callable[[], None]) -> None:
+    """Run `function` in a thread, and repeat it while there is no free space or no free descriptor."""
+    while True:
+        try:
+            return await asyncio.to_thread(function)
+        except OSError as error:
+            if not (is_disk_full(error) or is_out_of_descriptors(error)):
+                raise
+        await asyncio.sleep(POLL_INTERVAL_S)
