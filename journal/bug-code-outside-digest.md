@@ -109,7 +109,7 @@ a target of dots and slashes is now skipped, and more flags of Python and bash a
 | The libraries of a Python that a selected script puts on `PATH` | That interpreter is inspected too | `test_environment_covers_the_python_that_a_selected_script_puts_on_its_path` |
 
 A hung mount in a command's variable now delays each load by another 20 s. With `find_read_languages` disabled, the sixth round's test in `tests/worker/test_uncovered_code.py` fails, as it should.
-Other filters, a link that code names itself, and selection by a compiled program stay open (`tests/known_bugs/test_pipelines.py`). Further rules for the first two were not tried, and no parser can decide the last.
+Other filters, a link that code names itself, and selection by a compiled program stay open (`tests/known_bugs/test_pipelines.py`). Time ran out before further rules for the first two were tried, and no parser can decide the last.
 
 An independent tester (a model) of these fixes found two bugs in the rule for `cat` and `sed`, which took the last word for the source. `cat "$s" | sed ... > step` hid an outdated script,
 and in `sed "s/A/$1/" < template > step.sh` the expression counted as a selected script, so a site with its own pilot script refused the version.

@@ -48,7 +48,7 @@ A tester's lead was also right: `printf -v SELF %s "$0"` was taken for a message
 - **Cost.** Any file that matches counts, so `*.csv` also covers an exposure table beside the code, until `unchecked_inputs` lists it.
 - **Open** (`tests/known_bugs/test_pipelines.py`). A root that arrives as a function's argument, or a whole name that is read from a file, is missed.
   Taking every unknown root for the code's directory was rejected without a trial: `directory / f"{name}.csv"` is how jobs name outputs, and covering all files beside the code
-  includes the campaign files that each successor changes. Only watching a job's reads would close the gap; `bug-code-outside-digest.md` says why commands are not watched.
+  includes the campaign files that each successor changes. Only watching a job's reads would close the gap; `bug-code-outside-digest.md` says why commands are not watched. Time ran out before a narrower rule was tried.
 
 With the source of the commit before that fix, its 18 cases of coverage fail. Its four cases of omission pass, as they should.
 

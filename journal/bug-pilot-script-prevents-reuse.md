@@ -9,7 +9,7 @@
 **Fix.** Any arguments may stand between a known launcher and `skyledger`. Matching anywhere was rejected, since a job's script may mention the command in a message.
 The test is `test_environment_omits_what_an_operators_script_names`. A pilot with an unknown launcher still needs `unchecked_inputs`.
 
-**Open** (`tests/known_bugs/test_pipelines.py`), from that tester's leads. Neither fix below was tried.
+**Open** (`tests/known_bugs/test_pipelines.py`), from that tester's leads. Time ran out before a fix for either was tried.
 
 - A script that a job runs, and that itself runs `skyledger submit`, is taken for an operator's, so a change to its data allows stale reuse.
   Its text does not distinguish it. Counting all such scripts would restore this bug for every submission script.

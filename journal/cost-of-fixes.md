@@ -1,6 +1,6 @@
 # What the fixes after 8131c54 cost
 
-Each `bug-*.md` has its own fix's cost. Together, on `scenarios/flood.toml` with 32 cores, in three series of three alternating runs that all verified:
+Each `bug-*.md` has its own fix's cost. Together, on `scenarios/flood.toml` with 32 cores, in four series of three alternating runs that all verified:
 
 | Series | Commit | Accepted jobs/s | CPU-seconds |
 | --- | --- | --- | --- |
@@ -10,8 +10,19 @@ Each `bug-*.md` has its own fix's cost. Together, on `scenarios/flood.toml` with
 | 2 | 0a5fbde | 227,595; 237,509; 211,968 | 1,170; 1,105; 1,117 |
 | 3 | 8131c54 | 241,252; 237,658; 194,799 | 1,275; 1,132; 1,059 |
 | 3 | cf2ef5d | 214,802; 178,485; 174,715 | 1,306; 1,227; 1,201 |
+| 4 | 8131c54 | 196,192; 250,855; 204,135 | 1,268; 1,120; 1,231 |
+| 4 | c5327d4 | 207,892; 238,448; 205,937 | 1,256; 1,266; 1,345 |
 
 In the second series the median rate is 4% lower, just below the range of 8131c54, and the CPU time 1% higher, within its range.
 In the third the median rate is 25% lower, below the range of 8131c54, and the CPU time 8% higher, within its range.
 The host had other load, which varied from run to run. In the third series the CPUs waited 96, 22 and 243 s for it during the runs of 8131c54, and 120, 274 and 336 s during those of cf2ef5d.
 The two pairs of runs with similar waits differ by 11% and 8%.
+In the fourth, with waits of 12 to 78 s, the median rate is 2% higher and the CPU time 3% higher, both within the range of 8131c54.
+
+`scenarios/outage.toml` also published and verified in three alternating runs. They shared 32 cores with other tests, at load averages of about 70 to 390,
+so they can neither rank the builds nor be compared with the figures in `docs/benchmarks.md`.
+
+| Commit | Makespan, s | Efficiency | CPU-minutes |
+| --- | --- | --- | --- |
+| 8131c54 | 936; 758; 712 | 0.637; 0.787; 0.838 | 96; 80; 104 |
+| d773525 | 789; 722; 743 | 0.756; 0.826; 0.803 | 103; 124; 103 |

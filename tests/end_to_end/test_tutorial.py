@@ -1,8 +1,9 @@
-"""Runs the tutorial's own files and commands, from an installed package to a verified release."""
+"""Runs the tutorial's own files and commands, from installation to a verified release."""
 
 import contextlib
 import os
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -12,7 +13,8 @@ import pytest
 from skyledger.testbed.ports import reserve_address
 from tests.end_to_end.commands import COMMAND_TIMEOUT_S, runs_cluster
 
-TUTORIAL = (Path(__file__).parents[2] / "docs/tutorial.md").read_text()
+ROOT = Path(__file__).parents[2]
+TUTORIAL = (ROOT / "docs/tutorial.md").read_text()
 # For a command: a sentence of the tutorial, whose group the command's output must contain.
 PROSE_CLAIMS = {
     "skyledger plan campaign.toml": r"there are ([\d,]+) image jobs",
@@ -47,11 +49,28 @@ def replace_ports(cluster_text, cleanup):
     return cluster_text.replace("dashboard = {", f"dashboard = {{ port = {reserve_port()},")
 
 
-def run_shell(command, directory):
+def install_package(clone_directory):
+    """Run the first code block in a copy of the source. Return its final directory and PATH."""
+    shutil.copytree(ROOT / "src", clone_directory / "src")
+    for name in ("pyproject.toml", "README.md", "LICENSE"):
+        shutil.copy(ROOT / name, clone_directory)
+    commands = re.search(r"## Install\n.*?```sh\n(.*?)```", TUTORIAL, re.DOTALL)[1]
+    output = subprocess.check_output(
+        ["sh", "-ec", f'{commands}pwd; echo "$PATH"'],
+        cwd=clone_directory,
+        env=os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+        text=True,
+    )
+    directory, search_path = output.splitlines()[-2:]
+    assert Path(shutil.which("skyledger", path=search_path)).is_relative_to(clone_directory)
+    return Path(directory), search_path
+
+
+def run_shell(command, directory, search_path):
     return subprocess.run(
         ["sh", "-c", command],
         cwd=directory,
-        env=os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+        env=os.environ | {"PATH": search_path},
         capture_output=True,
         text=True,
         timeout=COMMAND_TIMEOUT_S,
@@ -59,18 +78,20 @@ def run_shell(command, directory):
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(900)  # pip installs every dependency.
 @runs_cluster
 def test_tutorial_reaches_a_verified_release_with_its_stated_counts(tmp_path):
+    directory, search_path = install_package(tmp_path)
     outputs = {}
     with contextlib.ExitStack() as ports, contextlib.ExitStack() as cleanup:
-        cleanup.callback(run_shell, "skyledger cluster down", tmp_path)
+        cleanup.callback(run_shell, "skyledger cluster down", directory, search_path)
         for prose, language, text in list_code_blocks():
             if language not in ("sh", "console"):
                 name = re.search(r"`(\w+\.(?:csv|py|toml))`", prose)[1]
-                (tmp_path / name).write_text(replace_ports(text, ports) if name == "cluster.toml" else text)
+                (directory / name).write_text(replace_ports(text, ports) if name == "cluster.toml" else text)
                 continue
             for command, expected_lines in list_commands(language, text):
-                result = run_shell(command, tmp_path)
+                result = run_shell(command, directory, search_path)
                 output = outputs[command] = result.stdout + result.stderr
                 assert result.returncode == EXIT_CODES.get(command, 0), f"{command}\n{output}"
                 assert set(expected_lines) <= set(output.splitlines()), f"{command}\n{output}"
