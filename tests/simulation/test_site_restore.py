@@ -1,6 +1,8 @@
 """The runbook's restore of one site, and the blank nodes that resemble it."""
 
 import asyncio
+import errno
+from unittest import mock
 
 import pytest
 
@@ -157,3 +159,18 @@ async def test_a_rejoining_node_keeps_its_incarnation_if_it_gets_its_successors_
     await reboot_hosts([first_host])
     groups = (first_host.node.registry_group, first_host.node.ledger_group)
     assert [get_incarnation(group.nonce) for group in groups] == [0, 0]
+
+
+@simulate_cluster(worker_count=0)
+async def test_status_names_a_full_disk_that_refuses_the_marker(cluster):
+    await cluster.submit_campaign()
+    host = next(
+        host for host in cluster.list_hosts(LYRA, Role.REGISTRY) if host is not cluster.find_leader(LYRA)
+    )
+    error = OSError(errno.ENOSPC, "No space left on device")
+    with mock.patch("skyledger.node.rejoin.write_file", side_effect=error):
+        restart_as_restored([host], reboot=False)
+        await asyncio.sleep(15)
+        assert "the disk is full" in str((await cluster.operators[LYRA].get_status()).problems)
+    await asyncio.sleep(15)
+    assert "the disk is full" not in str((await cluster.operators[LYRA].get_status()).problems)

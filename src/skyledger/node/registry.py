@@ -154,7 +154,8 @@ class RegistryNode:
 
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""
-        return self._disk_monitor.failure or self.registry_group.pause_cause or self.ledger_group.pause_cause
+        pause_cause = self.registry_group.pause_cause or self.ledger_group.pause_cause
+        return self._disk_monitor.failure or pause_cause or self._rejoin_monitor.pause_cause
 
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
         return NodeStatus(

@@ -11,7 +11,7 @@ from skyledger.node.stamp import write_file
 from skyledger.protocol.operator import GET_NODE_STATUS
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.machine import RegistryMachine
-from skyledger.system.disk import Disk, is_disk_full, is_out_of_descriptors
+from skyledger.system.disk import Disk, describe_shortage, is_disk_full, is_out_of_descriptors
 
 MARKER_PREFIX = "rejoining."  # The suffix is the incarnation with which the node started blank.
 POLL_INTERVAL_S = 0.25
@@ -36,6 +36,7 @@ class RejoinMonitor:
         registry: RegistryMachine,
     ) -> None:
         self.is_rejoining = True
+        self.pause_cause: str | None = None  # Why the marker cannot be written or removed.
         self._network = network
         self._disk = disk
         self._marker_path = f"{MARKER_PREFIX}{incarnation}"
@@ -58,7 +59,7 @@ class RejoinMonitor:
     async def store_marker(self) -> None:
         """Call before the ledger's group runs, because the group clears its blank flag."""
         if self._is_ledger_blank:
-            await _retry_disk_call(lambda: write_file(self._disk, self._marker_path, b""))
+            await self._retry_disk_call(lambda: write_file(self._disk, self._marker_path, b""))
 
     async def run(self) -> None:
         peers = self._registry_group.peers
@@ -77,7 +78,7 @@ class RejoinMonitor:
 
         while self.is_rejoining or not self._registry_group.is_voter:
             await asyncio.sleep(POLL_INTERVAL_S)
-        await _retry_disk_call(remove_files)
+        await self._retry_disk_call(remove_files)
 
     async def _wait_for_copy(self) -> None:
         """R12.4: the entry with this node's nonce follows every decision that preceded its start."""
@@ -95,13 +96,16 @@ class RejoinMonitor:
                 self.is_rejoining &= status.is_rejoining
             await asyncio.sleep(POLL_INTERVAL_S)
 
-
-async def _retry_disk_call(function: Callable[[], None]) -> None:
-    """Run `function` in a thread, and repeat it while there is no free space or no free descriptor."""
-    while True:
-        try:
-            return await asyncio.to_thread(function)
-        except OSError as error:
-            if not (is_disk_full(error) or is_out_of_descriptors(error)):
-                raise
-        await asyncio.sleep(POLL_INTERVAL_S)
+    async def _retry_disk_call(self, function: Callable[[], None]) -> None:
+        """Run `function` in a thread, and repeat it while there is no free space or no free descriptor."""
+        while True:
+            try:
+                await asyncio.to_thread(function)
+            except OSError as error:
+                if not (is_disk_full(error) or is_out_of_descriptors(error)):
+                    raise
+                self.pause_cause = describe_shortage(error)
+                await asyncio.sleep(POLL_INTERVAL_S)
+            else:
+                self.pause_cause = None
+                return

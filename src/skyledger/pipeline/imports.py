@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from skyledger.system.errors import InputError
+from skyledger.system.python_source import parse_source
 
 _IMPORT_STATEMENT = re.compile(rb"(?:from +[\w.]+ +)?import +(?:\([^)]*\)|(?:.*\\\n)*.*)")
 _FORMAT_FIELD = re.compile(r"\{[^{}]*\}|%(?:\(\w+\))?[\d.]*[sdi]")
@@ -200,7 +201,7 @@ def _build_pattern(node: ast.AST, patterns: Mapping[ast.AST, str]) -> str:
 
 def parse_nodes(source: bytes) -> list[ast.AST]:
     try:
-        return list(ast.walk(ast.parse(source)))
+        return list(ast.walk(parse_source(source)))
     except (SyntaxError, ValueError, RecursionError):
         return []
 

@@ -20,7 +20,7 @@ from skyledger.raft.replication import Transfer
 from skyledger.raft.settings import Limits, Timing
 from skyledger.raft.state import NodeState, RecoveredState
 from skyledger.raft.storage import LogStorage
-from skyledger.system.disk import Disk, is_disk_full, is_out_of_descriptors
+from skyledger.system.disk import Disk, describe_shortage, is_disk_full, is_out_of_descriptors
 from skyledger.system.errors import NodeReplacedError, unwrap_exception_groups
 
 logger = logging.getLogger(__name__)
@@ -216,7 +216,7 @@ class Driver:
                 if self.pause_cause is None:
                     condition = "the disk has free space" if is_disk_full(error) else "a descriptor is free"
                     logger.warning("%s: paused until %s: %s", self._name, condition, error)
-                self.pause_cause = "the disk is full" if is_disk_full(error) else "no file descriptor is free"
+                self.pause_cause = describe_shortage(error)
                 self._pause_core()
                 await asyncio.sleep(DISK_FULL_RETRY_S)
             else:

@@ -21,6 +21,10 @@ def is_disk_full(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
+def describe_shortage(error: OSError) -> str:
+    return "the disk is full" if is_disk_full(error) else "no file descriptor is free"
+
+
 def is_out_of_descriptors(error: BaseException) -> bool:
     """Such a call never reached the disk, so it says nothing about it and can be repeated."""
     return isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE)

@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 
 import numpy.random
 
+from skyledger.system.python_source import parse_source
 from skyledger.worker.processes.function_server import serve_calls
 from skyledger.worker.processes.module_state import LIBRARY_PATH
 from skyledger.worker.processes.supervisor import Program, fork_process, has_children
@@ -133,7 +134,7 @@ def _read_import_settings() -> object:
 
 @cache
 def _list_nodes(path: str) -> list[Any]:
-    return [node for node in ast.walk(ast.parse(Path(path).read_bytes())) if hasattr(node, "lineno")]
+    return [node for node in ast.walk(parse_source(Path(path).read_bytes())) if hasattr(node, "lineno")]
 
 
 @cache
