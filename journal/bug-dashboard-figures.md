@@ -20,3 +20,6 @@ Cost: the estimate is absent more often, and the rate is noisier with few long j
 
 `tests/dashboard` was flaky because its snapshots took the first view that met a weaker condition than the one asserted, such as
 "three problems", which nodes that have just started also give. They now wait for the asserted condition.
+
+**Open.** At c5327d4 the script for W14 failed in one run of three, on a saturated machine: an estimate under 1 s, 61 s before the last acceptance. That run kept no status, so the gap above is only the likely cause.
+`tests/known_bugs/test_finish_estimate.py` shows that gap. Time ran out before a fix was tried.

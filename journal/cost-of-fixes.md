@@ -26,3 +26,6 @@ so they can neither rank the builds nor be compared with the figures in `docs/be
 | --- | --- | --- | --- |
 | 8131c54 | 936; 758; 712 | 0.637; 0.787; 0.838 | 96; 80; 104 |
 | d773525 | 789; 722; 743 | 0.756; 0.826; 0.803 | 103; 124; 103 |
+
+A worker's measurement of the histories' pipeline, which imports much of skyledger, takes 5.9 and 5.8 CPU-seconds at 02b0478, against 4.1 and 3.1 at d773525 (two calls each, on a saturated machine).
+The site starts no job of a new pipeline version until then. Histories whose operators update the pipeline often exceeded their 300 s on that machine, with workers that spent most of the time loading.

@@ -51,7 +51,7 @@ def replace_ports(cluster_text, cleanup):
 
 def install_package(clone_directory):
     """Run the first code block in a copy of the source. Return its final directory and PATH."""
-    shutil.copytree(ROOT / "src", clone_directory / "src")
+    shutil.copytree(ROOT / "src", clone_directory / "src", ignore=shutil.ignore_patterns("__pycache__"))
     for name in ("pyproject.toml", "README.md", "LICENSE"):
         shutil.copy(ROOT / name, clone_directory)
     commands = re.search(r"## Install\n.*?```sh\n(.*?)```", TUTORIAL, re.DOTALL)[1]

@@ -202,3 +202,11 @@ def test_script_with_a_generated_header_selects_no_other_script(tmp_path):
     for name in ("patch.sh", "flat.sh"):
         (tmp_path / name).touch()
     assert not pin_stage(tmp_path, "cat <(env) template > step; sh step").image.reachable_scripts
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a file that only code names is not parsed")
+def test_digest_covers_a_path_in_a_settings_file_that_code_names(tmp_path, monkeypatch):
+    installation = Installation(tmp_path, monkeypatch)
+    installation.write_files(build_stage_file("open('ROOT/settings/default.sex')"))
+    installation.write_files({"settings/default.sex": "FLAG_IMAGE ROOT/flags.fits", "flags.fits": "1"})
+    installation.check_coverage(FUNCTION, "flags.fits")

@@ -1,5 +1,6 @@
 import ast
 import gc
+import sys
 
 from skyledger.pipeline.imports import parse_nodes
 
@@ -25,3 +26,4 @@ def test_parsing_survives_another_parse_during_a_garbage_collection():
     finally:
         gc.callbacks.remove(parse_once)
         gc.set_threshold(*thresholds)
+    assert collection_count >= 3 or sys.version_info >= (3, 12)  # Later versions collect after the parse.
