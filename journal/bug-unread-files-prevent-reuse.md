@@ -25,3 +25,6 @@ Each has an expected failure in `tests/known_bugs/test_pipelines.py`. No fix was
 - An absolute `run_log.csv` that jobs append to cannot be told from the input `obs_log.csv`.
 - A file name in another message, such as one for `print`: a call's string may be a command line.
 - `cat <(env) t > s.sh; sh s.sh`: a process substitution may print a script that data selects.
+
+Successor chain 6010 found one more, because its temporary directory's name happened to end with `_`. A string with that ending counts as the prefix of computed names, so it
+escapes the rule that omits a parent of the pipeline, and the cluster's data enters the digest. d773525 has the same rule. Time ran out before a fix; it has an expected failure too.

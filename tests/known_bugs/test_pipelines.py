@@ -210,3 +210,13 @@ def test_digest_covers_a_path_in_a_settings_file_that_code_names(tmp_path, monke
     installation.write_files(build_stage_file("open('ROOT/settings/default.sex')"))
     installation.write_files({"settings/default.sex": "FLAG_IMAGE ROOT/flags.fits", "flags.fits": "1"})
     installation.check_coverage(FUNCTION, "flags.fits")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a final underscore marks a name's prefix")
+def test_digest_omits_a_parent_directory_whose_name_ends_with_an_underscore(tmp_path, monkeypatch):
+    (root := tmp_path / "survey_").mkdir()
+    installation = Installation(root, monkeypatch)
+    installation.write_files(build_stage_file(f"root = '{root}'") | {"data/ledger": "1"})
+    digest = installation.measure_stage(FUNCTION).digest
+    installation.write_files({"data/ledger": "22"})
+    assert installation.measure_stage(FUNCTION).digest == digest
