@@ -1,0 +1,132 @@
+"""Finds the names for which two attempts observed different values. It does no I/O."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from skyledger.software.context import OWN_LABELS, PACKAGE_LABEL, PIPELINE_LABEL
+from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, PATH_ASPECTS, decode_listing
+from skyledger.software.exclusions import NameFilter
+from skyledger.software.records import ABSENT, ENVIRONMENT_KEY, FactKey, Facts, Record, format_name
+
+Source = TypeVar("Source")
+
+# This index of a machine's libraries selects files, which are compared themselves.
+_LOADER_CACHE_PATH = "/etc/ld.so.cache"
+# The types that `stat` also reports for a path that its directory does not list.
+_UNLISTED_NAMES = ("..", BYTECODE_DIRECTORY)
+_EXISTING_TYPES = ("file", "executable", "directory", "special")
+
+
+@dataclass(frozen=True, slots=True)
+class Conflict(Generic[Source]):
+    name: str  # A path, `environment`, `env.NAME`, or a role such as `program swarp`.
+    first_source: Source
+    second_source: Source
+    is_warning: bool = False  # A variable does not refuse a release.
+
+
+class ConflictDetector(Generic[Source]):
+    """A record costs time in proportion to its facts. Each name is reported once.
+
+    With `own_files_only`, only the contents of the pipeline's own files count, as between sites.
+    """
+
+    def __init__(self, unchecked: Iterable[str] = (), *, own_files_only: bool = False) -> None:
+        self._filter = NameFilter([*unchecked, _LOADER_CACHE_PATH])
+        self._own_files_only = own_files_only
+        self._conflicts: dict[str, Conflict[Source]] = {}
+        self._digests: set[str] = set()
+        self._values: dict[FactKey, tuple[str, Source]] = {}
+        self._listings: dict[str, tuple[frozenset[str], Source]] = {}
+        self._probes: dict[str, dict[str, tuple[bool, Source]]] = defaultdict(dict)  # By directory and entry.
+        self._role_contents: dict[str, dict[frozenset[str], Source]] = defaultdict(dict)
+        self._first_variables: tuple[set[str], Source] | None = None
+
+    @property
+    def conflicts(self) -> list[Conflict[Source]]:
+        return list(self._conflicts.values())
+
+    def add_record(self, record: Record, source: Source) -> list[Conflict[Source]]:
+        """Return the new conflicts. `source` identifies the record in them, for example by its worker."""
+        if record.digest in self._digests:
+            return []
+        self._digests.add(record.digest)
+        conflicts = []
+        for name, first_source in self._compare_record(record, source):
+            if name not in self._conflicts and not self._filter.find_pattern(name):
+                conflict = Conflict(format_name(name), first_source, source, name.startswith("env."))
+                conflicts.append(self._conflicts.setdefault(name, conflict))
+        return conflicts
+
+    def _compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
+        for key, value in (select_own_contents(record) if self._own_files_only else record.facts).items():
+            aspect, name = key
+            if aspect in PATH_ASPECTS or aspect == "variable" or key == ENVIRONMENT_KEY:
+                if (first := self._values.get(key)) is None:
+                    self._values[key] = value, source
+                    yield from self._compare_with_listing(record, aspect, name, source)
+                elif first[0] != value:
+                    yield name, first[1]
+        if not self._own_files_only:
+            yield from self._compare_roles(record, source)
+            yield from self._compare_variable_names(record, source)
+
+    def _compare_with_listing(
+        self, record: Record, aspect: str, name: str, source: Source
+    ) -> Iterator[tuple[str, Source]]:
+        """One attempt's listing can contradict another one's probe."""
+        value = record.facts.get((aspect, name), "")
+        if aspect == "names" and (entries := decode_listing(value)) is not None:
+            self._listings[name] = entries, source
+            for entry, (exists, probe_source) in self._probes.pop(name, {}).items():
+                if exists != (entry in entries):
+                    yield f"{name}/{entry}", probe_source
+        elif aspect == "type" and value in (ABSENT, *_EXISTING_TYPES):
+            directory, _, entry = name.rpartition("/")
+            exists = value != ABSENT or record.facts.get(("link", name), NO_LINK) != NO_LINK
+            if entry in _UNLISTED_NAMES:
+                return
+            if (listing := self._listings.get(directory)) is None:
+                self._probes[directory][entry] = exists, source
+            elif exists != (entry in listing[0]):
+                yield name, listing[1]
+
+    def _compare_roles(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
+        """One attempt may run two programs of one name, and another only one of them. That is no conflict."""
+        digests_by_role = defaultdict(set)
+        for (aspect, name), role in record.facts.items():
+            if aspect == "role" and not self._filter.find_pattern(name):
+                digests_by_role[role].add(record.facts.get(("content", name), ABSENT))
+        for role, digests in digests_by_role.items():
+            earlier = self._role_contents[role]
+            if role not in self._conflicts and frozenset(digests) not in earlier:
+                for other_digests, other_source in earlier.items():
+                    if not (digests <= other_digests or other_digests <= digests):
+                        yield role, other_source
+                earlier[frozenset(digests)] = source
+
+    def _compare_variable_names(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
+        if names := {name for aspect, name in record.facts if aspect == "variable"}:
+            self._first_variables = self._first_variables or (names, source)
+            first_names, first_source = self._first_variables
+            yield from ((name, first_source) for name in sorted(names ^ first_names))
+
+
+def select_own_contents(record: Record) -> Facts:
+    """Return what `record` says of the pipeline's own files, wherever a site has installed their package."""
+    packages = {name.split("/")[1] for _, name in record.facts if name.startswith(f"{PACKAGE_LABEL}/")}
+
+    def has_installed_package(name: str) -> bool:
+        label, _, relative_path = name.partition("/")
+        return label == PIPELINE_LABEL and relative_path.partition("/")[0] in packages
+
+    return {
+        ("content", name.replace(PACKAGE_LABEL, PIPELINE_LABEL, 1)): value
+        for (aspect, name), value in record.facts.items()
+        if name.startswith(OWN_LABELS)
+        and (aspect == "content" or (aspect, value) == ("type", ABSENT))
+        # An importer misses the package in the pipeline's directory before it finds the installed one.
+        and not (value == ABSENT and has_installed_package(name))
+    }

@@ -1,0 +1,104 @@
+"""What a worker knows of one stage: the names that its paths get in records, and which of them count."""
+
+import hmac
+import os
+import re
+import sys
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from skyledger.software.exclusions import FIXED_EXCLUSIONS, NameFilter
+from skyledger.software.records import ENVIRONMENT_KEY, UNOBSERVED_KEY, Facts, Record
+
+PIPELINE_LABEL = "{pipeline}"
+PACKAGE_LABEL = "{package}"  # Stands for the parent of a function's package, if that is installed.
+OWN_LABELS = (PIPELINE_LABEL, PACKAGE_LABEL)
+
+
+@dataclass(frozen=True)
+class Context:
+    roots: Mapping[str, str]  # Absolute paths by their labels, from `build_roots`.
+    variables: Mapping[str, str]  # A job's environment variables.
+    key: bytes = b""  # Keeps a reader of a release from guessing the values of variables.
+    unchecked: tuple[str, ...] = ()  # The stage's `unchecked_inputs`.
+    environment: str | None = None  # Identifies the stage's declared `environment`.
+
+    def label_path(self, path: str) -> str:
+        """Return the name of `path` in records, which does not change when its root moves."""
+        match = self._root_expression.match(path)
+        return self._labels[match[0]] + path[match.end() :] if match else path
+
+    def expand_label(self, name: str) -> str:
+        """Return this worker's path for `name`, which is relative if the worker lacks its root."""
+        if name.startswith("{"):
+            for label, root in self.roots.items():
+                if name.startswith(label) and name[len(label) : len(label) + 1] in ("", "/"):
+                    return root + name[len(label) :]
+        return name
+
+    def find_unchecked_pattern(self, name: str) -> str | None:
+        """Return the entry of `unchecked` that covers `name`, with or without its label."""
+        if not self.unchecked:
+            return None
+        return self._filter.find_pattern(name) or self._filter.find_pattern(self.expand_label(name))
+
+    @cached_property
+    def declared_facts(self) -> Facts:
+        """The facts that need no observation: the variables and the declared environment."""
+        facts = {} if self.environment is None else {ENVIRONMENT_KEY: self.environment}
+        for variable, value in self.variables.items():
+            name = f"env.{variable}"
+            if not (FIXED_EXCLUSIONS.find_pattern(name) or self.find_unchecked_pattern(name)):
+                text = f"{variable}={':'.join(map(self.label_path, value.split(':')))}"
+                facts["variable", name] = hmac.digest(self.key, os.fsencode(text), "sha256")[:16].hex()
+        return facts
+
+    def build_unobserved_record(self, cause: str) -> Record:
+        return Record({**self.declared_facts, UNOBSERVED_KEY: cause})
+
+    @cached_property
+    def _filter(self) -> NameFilter:
+        return NameFilter(self.unchecked)
+
+    @cached_property
+    def _labels(self) -> dict[str, str]:
+        """The kernel reports a root without its symbolic links. Of two equal roots, the first one counts."""
+        labels: dict[str, str] = {}
+        for label, root in self.roots.items():
+            for path in (root, os.path.realpath(root)):
+                labels.setdefault(path, label)
+        return labels
+
+    @cached_property
+    def _root_expression(self) -> re.Pattern[str]:
+        roots = "|".join(map(re.escape, sorted(self._labels, key=len, reverse=True)))
+        return re.compile(rf"(?:{roots or '(?!)'})(?=/|\Z)")
+
+
+def build_roots(
+    pipeline_directory: str | Path | None,
+    variables: Mapping[str, str],
+    packages: Mapping[str, str | Path] | None = None,
+) -> dict[str, str]:
+    """`packages` has the directory, or the one file, of each function's installed package."""
+    roots = {
+        PIPELINE_LABEL: pipeline_directory,
+        **{f"{PACKAGE_LABEL}/{os.path.basename(path)}": path for path in (packages or {}).values()},
+        "{prefix}": sys.prefix,
+        "{base_prefix}": sys.base_prefix,
+        "{home}": variables.get("HOME"),
+    }
+    paths = {label: os.path.normpath(root) for label, root in roots.items() if root and os.path.isabs(root)}
+    # The system's own Python does not move, and its prefix holds all other programs too.
+    return {label: path for label, path in paths.items() if path not in ("/", "/usr")}
+
+
+def select_variables(variables: Mapping[str, str], declared_names: Collection[str] | None) -> dict[str, str]:
+    """Apply the key `variables`. None selects all."""
+    return {
+        name: value
+        for name, value in variables.items()
+        if declared_names is None or name in declared_names or name == "PATH"
+    }

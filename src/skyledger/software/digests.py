@@ -1,0 +1,124 @@
+"""Hashes each version of a file once for all of a user's processes on a machine."""
+
+import contextlib
+import errno
+import hashlib
+import os
+import stat
+import time
+from typing import NamedTuple
+
+from skyledger.system.file_versions import FileVersion, get_file_version
+from skyledger.system.procfs import read_proc_file
+
+# A write within this time of the previous one may leave a file's timestamps as they are.
+TIMESTAMP_RESOLUTION_NS = 2_000_000_000
+BYTECODE_HEADER_BYTES = 16
+_READ_BYTES = 1 << 20
+_KEY_BYTES, _VALUE_BYTES, _SLOT_BYTES = 16, 32, 64
+_BUCKET_BYTES = 8 * _SLOT_BYTES
+_BUCKET_COUNT = 1 << 15
+
+
+class HashedFile(NamedTuple):
+    digest: str
+    version: FileVersion
+    is_settled: bool  # Whether any later write changes `version`.
+
+
+class SharedTable:
+    """A lossy hash table in a file of at most 16 MiB. A checksum detects a torn slot, so it needs no lock."""
+
+    def __init__(self, path: str | None = None) -> None:
+        path = path or f"/dev/shm/skyledger-digests-{os.geteuid()}"
+        self._boot_id = read_proc_file("/proc/sys/kernel/random/boot_id")
+        try:
+            self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+            status = os.fstat(self._descriptor)
+            if status.st_uid == os.geteuid() and not status.st_mode & 0o077:
+                return
+            os.close(self._descriptor)  # Another user could forge its digests.
+        except OSError:
+            pass
+        self._descriptor = -1
+
+    def __del__(self) -> None:
+        with contextlib.suppress(OSError):
+            os.close(self._descriptor)
+
+    def read_value(self, key: object) -> bytes | None:
+        key_hash, _, bucket = self._read_bucket(key)
+        if (index := bucket.find(key_hash)) < 0:
+            return None
+        value = bucket[index + _KEY_BYTES :][:_VALUE_BYTES]
+        return value if bucket.startswith(_encode_slot(key_hash, value), index) else None
+
+    def write_value(self, key: object, value: bytes) -> None:
+        """`value` has 32 bytes."""
+        key_hash, bucket_offset, bucket = self._read_bucket(key)
+        slot_keys = [bucket[index : index + _KEY_BYTES] for index in range(0, _BUCKET_BYTES, _SLOT_BYTES)]
+        slot_index = next(
+            (slot_keys.index(item) for item in (key_hash, bytes(_KEY_BYTES)) if item in slot_keys),
+            key_hash[-1] % len(slot_keys),
+        )
+        with contextlib.suppress(OSError):
+            os.pwrite(
+                self._descriptor, _encode_slot(key_hash, value), bucket_offset + slot_index * _SLOT_BYTES
+            )
+
+    def _read_bucket(self, key: object) -> tuple[bytes, int, bytes]:
+        key_hash = hashlib.blake2b(self._boot_id + ascii(key).encode(), digest_size=_KEY_BYTES).digest()
+        offset = int.from_bytes(key_hash[:4]) % _BUCKET_COUNT * _BUCKET_BYTES
+        try:
+            bucket = os.pread(self._descriptor, _BUCKET_BYTES, offset)
+        except OSError:
+            bucket = b""
+        return key_hash, offset, bucket.ljust(_BUCKET_BYTES, b"\0")
+
+
+class FileHasher:
+    """It is thread-safe."""
+
+    def __init__(self, table: SharedTable | None = None) -> None:
+        self.table = table or SharedTable()
+
+    def hash_file(self, path: str, offset: int = 0) -> HashedFile:
+        """Blocks. Opening the file makes an NFS client revalidate its attributes. Raises `OSError`."""
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK | os.O_NOCTTY)
+        try:
+            status = os.fstat(descriptor)
+            return self.find_digest(status, offset) or self._read_file(descriptor, status, offset)
+        finally:
+            os.close(descriptor)
+
+    def find_digest(self, status: os.stat_result, offset: int = 0) -> HashedFile | None:
+        version = get_file_version(status)
+        digest = self.table.read_value((status.st_dev, version, offset))
+        return HashedFile(digest.hex(), version, True) if digest else None
+
+    def _read_file(self, descriptor: int, status: os.stat_result, offset: int) -> HashedFile:
+        if not stat.S_ISREG(status.st_mode):
+            raise OSError(errno.EINVAL, "not a regular file")
+        version, digest = get_file_version(status), hashlib.sha256()
+        is_settled = time.time_ns() - status.st_ctime_ns > TIMESTAMP_RESOLUTION_NS
+        # The bound ends the loop on a file that keeps growing.
+        for position in range(offset, status.st_size, _READ_BYTES):
+            digest.update(_read_exactly(descriptor, min(_READ_BYTES, status.st_size - position), position))
+        if is_settled := is_settled and get_file_version(os.fstat(descriptor)) == version:
+            self.table.write_value((status.st_dev, version, offset), digest.digest())
+        return HashedFile(digest.hexdigest(), version, is_settled)
+
+
+def _read_exactly(descriptor: int, byte_count: int, position: int) -> bytes:
+    """Return less only at the end of the file."""
+    data = b""
+    while len(data) < byte_count and (
+        part := os.pread(descriptor, byte_count - len(data), position + len(data))
+    ):
+        data += part
+    return data
+
+
+def _encode_slot(key_hash: bytes, value: bytes) -> bytes:
+    checksum = hashlib.blake2b(key_hash + value, digest_size=_SLOT_BYTES - _KEY_BYTES - _VALUE_BYTES)
+    return key_hash + value + checksum.digest()

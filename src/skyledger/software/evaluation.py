@@ -1,0 +1,81 @@
+"""Computes the current value of a fact about a path."""
+
+import errno
+import hashlib
+import os
+import stat
+from collections.abc import Mapping
+
+from skyledger.software.context import Context
+from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher
+from skyledger.software.records import ABSENT
+
+ACCESS_MODES = {"readable": os.R_OK, "writable": os.W_OK, "searchable": os.X_OK}
+# The entries that each kind of listing includes, by the end of their names.
+LISTING_SUFFIXES = {"names": ("",), "pth_files": (".pth",), "distributions": ("-info", ".egg", ".egg-link")}
+PATH_ASPECTS = frozenset(("content", "bytecode", "type", "size", "link", "target")).union(
+    ACCESS_MODES, LISTING_SUFFIXES
+)
+NO_LINK = "none"
+BYTECODE_DIRECTORY = "__pycache__"
+HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
+MAX_LISTING_LENGTH = 16 << 10
+
+
+def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) -> str:
+    """Blocks. The value of an error is its name."""
+    try:
+        match aspect:
+            case "content" | "bytecode":
+                if not stat.S_ISREG(os.stat(path).st_mode):
+                    return ABSENT
+                return hasher.hash_file(path, BYTECODE_HEADER_BYTES * (aspect == "bytecode")).digest
+            case "type":
+                return describe_mode(os.stat(path).st_mode)
+            case "size":
+                return str(os.stat(path).st_size)
+            case "link":
+                return context.label_path(os.readlink(path)) if os.path.islink(path) else NO_LINK
+            case "target":
+                return context.label_path(os.path.realpath(path))
+            case _ if aspect in ACCESS_MODES:
+                return str(os.access(path, ACCESS_MODES[aspect]))
+            case _:
+                return encode_listing(aspect, list_entries(path))
+    except OSError as error:
+        return describe_error(error.errno or errno.EIO)
+
+
+def describe_error(error_number: int) -> str:
+    return ABSENT if error_number == errno.ENOENT else errno.errorcode.get(error_number, str(error_number))
+
+
+def describe_mode(mode: int) -> str:
+    if stat.S_ISREG(mode):
+        return "executable" if mode & stat.S_IXUSR else "file"
+    return "directory" if stat.S_ISDIR(mode) else "special"
+
+
+def list_entries(path: str) -> dict[str, str]:
+    """Return a letter for each entry's type, which `getdents` reports with its name."""
+    with os.scandir(path) as entries:
+        return {entry.name: _describe_entry(entry) for entry in entries if entry.name != BYTECODE_DIRECTORY}
+
+
+def encode_listing(aspect: str, entries: Mapping[str, str]) -> str:
+    names = sorted(name for name in entries if name.lower().endswith(LISTING_SUFFIXES[aspect]))
+    text = "/".join(entries[name] + name for name in names)
+    if len(text) > MAX_LISTING_LENGTH:
+        return HASHED_LISTING_PREFIX + hashlib.sha256(os.fsencode(text)).hexdigest()
+    return text
+
+
+def decode_listing(value: str) -> frozenset[str] | None:
+    """Return the entries' names, or None if the listing was too long to keep them."""
+    if value.startswith(HASHED_LISTING_PREFIX):
+        return None
+    return frozenset(entry[1:] for entry in value.split("/") if entry)
+
+
+def _describe_entry(entry: os.DirEntry[str]) -> str:
+    return "l" if entry.is_symlink() else "d" if entry.is_dir() else "f" if entry.is_file() else "s"

@@ -1,0 +1,121 @@
+"""A record: the facts that one attempt observed, as `(aspect, name) -> value`.
+
+| Aspect | Name | Value |
+| --- | --- | --- |
+| `content`, `bytecode` | A path | A SHA-256, which omits the header of a `.pyc` |
+| `type`, `size`, `link`, `target`, `readable`, `writable`, `searchable` | A path | What a call returned |
+| `names`, `pth_files`, `distributions` | A directory | All its entries, or those that Python used |
+| `role` | A path | `program NAME`, `library NAME` or `module NAME` |
+| `variable` | `env.NAME` | A keyed hash |
+| `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |
+| `environment` | `environment` | The operator's declaration |
+| `opaque`, `unobserved` | What could not be observed | The cause |
+"""
+
+import hashlib
+import json
+import os
+import zlib
+from collections.abc import Mapping
+from functools import cached_property
+from typing import Self
+
+FactKey = tuple[str, str]
+Facts = dict[FactKey, str]
+
+MAX_FACT_COUNT = 100_000
+MAX_RECORD_COUNT = 10_000  # For one site and stage.
+MAX_ENCODED_BYTES = 4 << 20
+MAX_DECODED_BYTES = 64 << 20
+ABSENT = "absent"
+ENVIRONMENT_KEY = ("environment", "environment")
+UNOBSERVED_KEY = ("unobserved", "environment")
+
+
+class Record:
+    """Immutable. Equal facts give an equal digest on every machine."""
+
+    def __init__(self, facts: Mapping[FactKey, str]) -> None:
+        self.facts = facts
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Record) and self.digest == other.digest
+
+    def __hash__(self) -> int:
+        return hash(self.digest)
+
+    def __repr__(self) -> str:
+        return f"<Record {self.digest[:12]} with {len(self.facts)} facts>"
+
+    @cached_property
+    def digest(self) -> str:
+        return hashlib.sha256(self._serialize()).hexdigest()
+
+    @property
+    def unobserved_cause(self) -> str | None:
+        return self.facts.get(UNOBSERVED_KEY)
+
+    @property
+    def environment(self) -> str | None:
+        return self.facts.get(ENVIRONMENT_KEY)
+
+    def list_opaque_facts(self) -> list[tuple[str, str]]:
+        """Return the name and the cause of each fact that prevents any reuse."""
+        items = self.facts.items()
+        return sorted((format_name(name), cause) for (aspect, name), cause in items if aspect == "opaque")
+
+    def list_files(self) -> dict[str, str]:
+        """Return the SHA-256 of each file that was read, by its name."""
+        return {
+            format_name(name): value
+            for (aspect, name), value in self.facts.items()
+            if aspect == "content" and value != ABSENT
+        }
+
+    def encode(self) -> bytes:
+        return self._encoding
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        """Raises `ValueError`."""
+        decompressor = zlib.decompressobj()
+        try:
+            text = decompressor.decompress(data, MAX_DECODED_BYTES)
+            if not decompressor.eof:
+                raise ValueError(f"it is truncated, or exceeds {MAX_DECODED_BYTES} bytes")
+            facts = {(aspect, name): value for name, aspect, value in json.loads(text)}
+            if not all(type(item) is str for key, value in facts.items() for item in (*key, value)):
+                raise ValueError("a fact is not three strings")
+        except (zlib.error, TypeError, ValueError, RecursionError) as error:
+            raise ValueError(f"invalid software record: {error}") from error
+        return cls(facts)
+
+    @cached_property
+    def _encoding(self) -> bytes:
+        text = self._serialize()
+        self.__dict__["digest"] = hashlib.sha256(text).hexdigest()  # Saves a second serialization.
+        return zlib.compress(text, 4) if len(text) <= MAX_DECODED_BYTES else text
+
+    def _serialize(self) -> bytes:
+        """JSON escapes the surrogates that stand for a file name's invalid UTF-8."""
+        rows = sorted((name, aspect, value) for (aspect, name), value in self.facts.items())
+        return json.dumps(rows, separators=(",", ":")).encode()
+
+
+def build_record(facts: Mapping[FactKey, str]) -> Record:
+    """Return the record of `facts`, or an opaque one if they exceed a limit."""
+    if len(facts) <= MAX_FACT_COUNT and len((record := Record(facts)).encode()) <= MAX_ENCODED_BYTES:
+        return record
+    return build_overflow_record(
+        f"an attempt's record exceeds {MAX_FACT_COUNT:,} facts or {MAX_ENCODED_BYTES >> 20} MiB"
+    )
+
+
+def build_overflow_record(cause: str) -> Record:
+    remedy = "declare each job's own files in external_inputs, or list their directory in unchecked_inputs"
+    return Record({("opaque", "record limit"): f"{cause}; {remedy}"})
+
+
+def format_name(name: str) -> str:
+    """Return `name` as valid Unicode, for messages and tables."""
+    return os.fsencode(name).decode(errors="backslashreplace")

@@ -1,0 +1,73 @@
+"""Decides whether a recorded attempt would observe the same facts on this worker."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from skyledger.software.context import Context
+from skyledger.software.digests import FileHasher
+from skyledger.software.evaluation import LISTING_SUFFIXES, PATH_ASPECTS, evaluate_fact
+from skyledger.software.exclusions import FIXED_EXCLUSIONS
+from skyledger.software.records import ABSENT, Record, format_name
+
+
+class StaleFact(NamedTuple):
+    name: str
+    reason: str  # Completes a sentence that starts with `name`.
+
+    def __str__(self) -> str:
+        return f"{self.name} {self.reason}"
+
+
+def find_stale_fact(record: Record, context: Context, hasher: FileHasher | None = None) -> StaleFact | None:
+    """Blocks. Return the first fact that prevents reuse."""
+    return next(find_stale_facts(record, context, hasher), None)
+
+
+def find_stale_facts(
+    record: Record, context: Context, hasher: FileHasher | None = None
+) -> Iterator[StaleFact]:
+    """Blocks. Yield the facts that prevent reuse, those that need no I/O first. A name may repeat."""
+    for name, reason in _compare_facts(record, context, hasher or FileHasher()):
+        yield StaleFact(format_name(name), reason)
+
+
+def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iterator[tuple[str, str]]:
+    if record.environment not in (None, context.environment):
+        yield "environment", "differs from the one that was declared"
+    elif record.unobserved_cause is not None and record.environment is None:
+        yield "environment", f"was not declared, and the jobs ran unobserved: {record.unobserved_cause}"
+    paths = []
+    for (aspect, name), value in record.facts.items():
+        if aspect == "unchecked":
+            if not context.find_unchecked_pattern(name):
+                yield name, "is no longer in unchecked_inputs"
+        elif aspect in ("role", "environment", "unobserved") or _is_excluded(name, context):
+            continue
+        elif aspect in PATH_ASPECTS:
+            paths.append((name, aspect, value))
+        elif aspect != "variable":
+            yield name, f"could not be recorded: {value}"
+        elif (current_value := context.declared_facts.get((aspect, name))) != value:
+            yield name, "is no longer set" if current_value is None else "has another value"
+    for aspect, name in sorted(context.declared_facts.keys() - record.facts.keys()):
+        if aspect == "variable":
+            yield name, "is new"
+    for name, aspect, value in sorted(paths):
+        path = context.expand_label(name)
+        current_value = evaluate_fact(aspect, path, context, hasher) if path.startswith("/") else ABSENT
+        if current_value != value:
+            yield name, _describe_change(aspect, value, current_value)
+
+
+def _is_excluded(name: str, context: Context) -> bool:
+    return bool(context.find_unchecked_pattern(name) or FIXED_EXCLUSIONS.find_pattern(name))
+
+
+def _describe_change(aspect: str, recorded_value: str, current_value: str) -> str:
+    if ABSENT in (recorded_value, current_value):
+        return "no longer exists" if current_value == ABSENT else "is new"
+    if aspect in ("content", "bytecode", "size"):
+        return "has other contents"
+    if aspect in LISTING_SUFFIXES:
+        return "has other entries"
+    return "has another target" if aspect in ("link", "target") else "has another type or other permissions"
