@@ -13,8 +13,8 @@ from tests.golden.files import RELEASE_DIRECTORIES, format_test_id
 
 
 @pytest.fixture(scope="module", params=RELEASE_DIRECTORIES, ids=format_test_id)
-def logs(request):
-    return msgspec.msgpack.decode(lzma.decompress((request.param / "logs.msgpack.xz").read_bytes()))
+def directory(request):
+    return request.param
 
 
 def create_machine(site, snapshot=None):
@@ -24,8 +24,8 @@ def create_machine(site, snapshot=None):
     return machine
 
 
-def convert_result(result):
-    """Return a completion's result with the fields that the first release had."""
+def convert_result(result, version):
+    """Return a completion's result with the fields that the first release had, in the layout of `version`."""
     if not isinstance(result, CompletionResult):
         return result
     is_conflict = result.status == CompletionStatus.SCHEMA_CONFLICT
@@ -33,19 +33,20 @@ def convert_result(result):
         result.is_revoked,
         result.duplicate_jobs,
         is_conflict,
-        remove_later_fields(result.expected_schema, 3),
+        remove_later_fields(result.expected_schema, max(version, 3)),
         result.is_schema_final,
     )
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("restores_snapshots", [False, True])
-def test_entries_give_the_released_results_and_states(logs, restores_snapshots):
-    for log in logs:
+def test_entries_give_the_released_results_and_states(directory, restores_snapshots):
+    version = int(directory.name.removeprefix("version-"))
+    for log in msgspec.msgpack.decode(lzma.decompress((directory / "logs.msgpack.xz").read_bytes())):
         machine = create_machine(log["site"])
         for index, data, expected_result, snapshot in log["steps"]:
             result = msgspec.msgpack.decode(
-                msgspec.msgpack.encode(convert_result(machine.apply(index, data)))
+                msgspec.msgpack.encode(convert_result(machine.apply(index, data), version))
             )
             # A result is not stored, so it may have gained fields.
             assert (result[: len(expected_result)] if expected_result else result) == expected_result

@@ -30,7 +30,15 @@ from tests.simulation.invariants.monitor import Monitor
 from tests.simulation.seeds import run_seed
 
 ENTRIES_PER_SNAPSHOT = 8
+
+
+def run_with_split_deltas():
+    with mock.patch("skyledger.registry.entries.MAX_DELTA_PART_BYTES", 500):
+        run_seed(9)
+
+
 SIMULATIONS = [
+    run_with_split_deltas,
     test_catalog_schemas.test_later_catalogs_are_converted_or_fail_until_an_update,
     test_catalog_schemas.test_isolated_site_works_on_and_redoes_blocks_of_another_schema,
     test_catalog_schemas.test_update_replaces_schemas_on_which_no_shard_agreed,
@@ -90,7 +98,8 @@ def replay_log(site, entries):
     for count, (index, data) in enumerate(entries, 1):
         result = machine.apply(index, data)
         has_snapshot = count % ENTRIES_PER_SNAPSHOT == 0 or count == len(entries)
-        steps.append((index, data, convert_result(result), machine.take_snapshot() if has_snapshot else None))
+        snapshot = machine.take_snapshot() if has_snapshot else None
+        steps.append((index, data, convert_result(result, machine.cluster_version), snapshot))
         entry = ENTRY_CODEC.decode(data) if site else PROPOSAL_CODEC.decode(data).command
         kinds.add(type(entry).__name__)
         if isinstance(entry, CommitAction):
