@@ -81,6 +81,14 @@ The step to version 4 repeats the one to 3: wire format 4 refuses 3, and a site 
 A rolling upgrade was rejected. Many fixes add a field to an entry or a message, so each would have needed a second code path for version 3,
 and would have been disabled until an operator ran `cluster upgrade`. The cost is that one site is cut off during the upgrade, and that there is no downgrade.
 
+## From 673fd7c
+
+Version 5 takes the same step, for the same reason. The versions of plans, rows and releases rise with it at once, before any of them changes:
+in the step to 3 the release's version was forgotten. The manifest's key stays, because outside readers look it up by name.
+
+The golden generator had not been run since version 3, and failed twice at 673fd7c: it wrote results in version 3's layout, and no simulation
+produced a `LedgerDeltaPart`. Both fixes are in the generator; the source that wrote the files is unchanged.
+
 ## Lowest dependency versions
 
 | Declared | Failure | Now |

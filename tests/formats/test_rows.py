@@ -81,7 +81,7 @@ ROWS = decode_rows(COMPLETION.rows)
         ({"jobs": BitMap().serialize()}, "0 jobs"),
         ({"jobs": BitMap([0, 1, 4]).serialize()}, "job 4 is outside"),
         ({"jobs": BitMap([0, 1]).serialize()}, "records have"),
-        ({"rows": b"SLR\x05" + COMPLETION.rows[4:]}, "rows start with"),
+        ({"rows": b"SLR\x06" + COMPLETION.rows[4:]}, "rows start with"),
         ({"rows": COMPLETION.rows[:-1]}, "malformed"),
         ({"rows": encode_rows(replace(ROWS, exclusions={3: "other job"}))}, "exclusions"),
         ({"rows": encode_rows(replace(ROWS, exclusions={-1: "negative job"}))}, "exclusions"),

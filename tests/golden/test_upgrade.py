@@ -119,7 +119,7 @@ def check_campaign_keeps_its_done_jobs(directory, run_json):
         run_json("resume", "--local", f"--site={site}")
     run_json("release", "publish", "--wait", "--timeout=240")
     run_json("release", "export", "--output=dr2")
-    assert run_json("verify", "dr2", "--processes=1")["summary"]["format"] == "skyledger.release.v4"
+    assert run_json("verify", "dr2", "--processes=1")["summary"]["format"] == "skyledger.release.v5"
     rows = read_manifest_rows(directory / "dr2")
     done_jobs = json.loads((directory / "done-jobs.json").read_text())
     assert not all(job["is_accepted"] for job in done_jobs)

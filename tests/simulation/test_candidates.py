@@ -78,13 +78,13 @@ def test_a_candidate_without_its_mark_does_not_verify(exports, tmp_path):
     (directory / "candidate.json").unlink()
     regenerate_checksums(directory)
     assert verify_release(directory).problems
-    change_format(directory, "skyledger.release.v4")
+    change_format(directory, "skyledger.release.v5")
     assert "provenance/" in verify_release(directory).problems[0]
 
 
 def test_a_candidate_of_the_previous_format_verifies(exports, tmp_path):
     directory = shutil.copytree(exports / "sky", tmp_path / "copy")
-    assert verify_release(directory).summary.format == "skyledger.candidate.v4"
+    assert verify_release(directory).summary.format == "skyledger.candidate.v5"
     change_format(directory, "skyledger.candidate.v2")
     assert verify_release(directory).summary.is_candidate
 

@@ -19,8 +19,8 @@ from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
 
-ROWS_MAGIC = b"SLR\x04"  # The last byte is the format version.
-_READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", b"SLR\x03", ROWS_MAGIC)
+ROWS_MAGIC = b"SLR\x05"  # The last byte is the format version.
+_READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", b"SLR\x03", b"SLR\x04", ROWS_MAGIC)
 DIGEST_BYTES = 32
 MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500

@@ -14,7 +14,7 @@ from skyledger.protocol.release import SkyCone
 from skyledger.release import hats
 from skyledger.release.collection.model import INDEX_PREFIX, CollectionSettings
 
-VERSION = 4
+VERSION = 5
 FORMATS = {version: f"skyledger.release.v{version}" for version in range(1, VERSION + 1)}
 CANDIDATE_FORMATS = {version: f"skyledger.candidate.v{version}" for version in range(2, VERSION + 1)}
 CANDIDATE_PATH = "candidate.json"

@@ -72,7 +72,7 @@ def load_release(directory: Path) -> Release:
         for path, digest in digests.items()
         if path.startswith(("plan.bin", "ownership.json", "operations.json", "provenance/", "index/"))
     }
-    if (root_digest := _hash_listing("skyledger.release.v4\n", root_files)) != release.root_digest:
+    if (root_digest := _hash_listing("skyledger.release.v5\n", root_files)) != release.root_digest:
         release.file_errors.append(f"the files have root digest {root_digest}, not {release.root_digest}")
     leaves, patch_rows = _read_leaves(directory), _read_catalog(directory)
     for path in sorted(directory.glob("provenance/*/*.parquet")):

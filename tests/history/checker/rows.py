@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-ROWS_MAGIC = b"SLR\x04"
+ROWS_MAGIC = b"SLR\x05"
 OUTPUT_BYTES = 36
 IMAGE_FIELDS = struct.Struct("<dqhH")
 PATCH_FIELDS = struct.Struct("<dqI32sIqH")
