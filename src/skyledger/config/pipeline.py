@@ -1,6 +1,7 @@
 """The `[pipeline]` table of a campaign file."""
 
 import math
+import re
 from typing import Annotated, Any
 
 from msgspec import Meta
@@ -36,6 +37,11 @@ from skyledger.specs.reuse import STAGE_NAMES, StageName
 
 Environment = Annotated[str, Meta(min_length=1, max_length=1024)]
 EnvironmentDigest = Annotated[str, Meta(pattern=f"^([0-9a-f]{{12,64}}|{UNRECORDED_ENVIRONMENT})$")]
+VariableNames = Annotated[tuple[Annotated[str, Meta(pattern="^[^=*\\s]+$")], ...], Meta(max_length=1024)]
+
+_UNCHECKED_INPUT = re.compile(
+    r"(/|\{(pipeline|package|prefix|base_prefix|home)\}/|row\.|env\.).*|network\..+:(\d+|\*)", re.DOTALL
+)
 
 
 class SyntheticPipeline(Section, frozen=True):
@@ -78,9 +84,11 @@ class StageConfig(Section, frozen=True):
     tables: tuple[str, ...] = ()
     table_columns: dict[str, tuple[str, ...]] = {}
     external_inputs: Annotated[dict[str, ExternalInputSpec], Meta(max_length=32)] = {}
-    # `environment` and `reuse_environments` replace the values in `[pipeline]`.
+    # These four replace the values in `[pipeline]`.
     environment: Environment | None = None
     reuse_environments: tuple[EnvironmentDigest, ...] = ()
+    variables: VariableNames | None = None
+    observe: bool | None = None
     in_worker: bool = False
     unchecked_inputs: Annotated[tuple[str, ...], Meta(max_length=256)] = ()
     shares_module_state: bool = False
@@ -89,15 +97,15 @@ class StageConfig(Section, frozen=True):
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
             raise ValueError(f"max_memory_gb = {self.max_memory_gb:g} requires a memory_gb of at most that")
         for item in self.unchecked_inputs:
-            if not item.startswith(("/", "{pipeline}/", "row.", "env.")):
+            if not _UNCHECKED_INPUT.fullmatch(item):
                 raise ValueError(
                     f'unchecked_inputs: {item!r} must be an absolute path, "{{pipeline}}/PATH", '
-                    '"row.COLUMN" or "env.NAME"'
+                    '"row.COLUMN", "env.NAME" or "network.HOST:PORT"'
                 )
         _validate_tables(self.build_spec())
 
     def build_spec(self) -> StageSpec:
-        spec = convert_section(self, StageSpec)
+        spec = convert_section(self, StageSpec, observe=self.observe is not False)
         implied = (name for name in self.outputs if name in self.tables and name not in self.publish)
         return replace(spec, publish=(*self.publish, *implied))
 
@@ -128,6 +136,8 @@ class PipelineConfig(Section, frozen=True):
     files: tuple[str, ...] = ()
     environment: Environment | None = None
     reuse_environments: tuple[EnvironmentDigest, ...] = ()
+    variables: VariableNames | None = None
+    observe: bool = True
 
     def __post_init__(self) -> None:
         if self.synthetic is not None:
@@ -196,9 +206,7 @@ def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
     synthetic = config.synthetic
     if synthetic is None:
         assert config.image is not None and config.patch is not None
-        image, patch = (
-            _set_environment(stage.build_spec(), config) for stage in (config.image, config.patch)
-        )
+        image, patch = (_resolve_stage(stage, config) for stage in (config.image, config.patch))
         return PipelineSpec(config.version, image, patch, config.parameters, config.files)
     image = StageSpec(
         outputs=("image", "variance", "mask", "psf", "sources"),
@@ -214,6 +222,14 @@ def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
     )
     image, patch = (_set_environment(stage, config) for stage in (image, patch))
     return PipelineSpec(config.version, image, patch, asdict(synthetic))
+
+
+def _resolve_stage(stage: StageConfig, defaults: PipelineConfig) -> StageSpec:
+    return replace(
+        _set_environment(stage.build_spec(), defaults),
+        variables=defaults.variables if stage.variables is None else stage.variables,
+        observe=defaults.observe if stage.observe is None else stage.observe,
+    )
 
 
 def _set_environment(stage: StageSpec, defaults: PipelineConfig) -> StageSpec:

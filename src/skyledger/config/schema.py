@@ -24,7 +24,7 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A TOML table in which an unknown key is an error."""
 
 
-def convert_section(section: Section, spec_type: type[SpecT]) -> SpecT:
+def convert_section(section: Section, spec_type: type[SpecT], **overrides: object) -> SpecT:
     """Return the stored form of `section`: the keys that `spec_type` has a field for."""
     names = [name for name in section.__struct_fields__ if name in spec_type.__struct_fields__]
-    return spec_type(**{name: getattr(section, name) for name in names})
+    return spec_type(**{name: getattr(section, name) for name in names} | overrides)

@@ -74,13 +74,24 @@ class StageSpec(StoredMap, frozen=True):
     # True saves an async function up to 0.5 ms of CPU time per job, but its crash then ends the worker.
     # Set it for thousands of jobs per second that write no file. See journal/attempt-isolation.md.
     in_worker: Annotated[bool, AddedIn(3)] = False
-    # Absolute paths, "row.COLUMN" and "env.NAME" whose changes a successor disregards (R18.1, R18.3),
-    # and each "{pipeline}/PATH" that `reachable_scripts` omits.
+    # Paths, "row.COLUMN", "env.NAME" and "network.HOST:PORT" that are neither recorded nor compared (R18).
     unchecked_inputs: Annotated[tuple[str, ...], AddedIn(4)] = ()
     # Whether later jobs may see what a function's job has changed in the pipeline's modules, such as a cache.
     shares_module_state: Annotated[bool, AddedIn(4)] = False
     # The SHA-256 of each further script that a name from data may select, by its relative path.
     reachable_scripts: Annotated[dict[str, str], AddedIn(4)] = {}
+    # Jobs get only these environment variables and PATH. None passes all.
+    variables: Annotated[tuple[str, ...] | None, AddedIn(5)] = None
+    observe: Annotated[bool, AddedIn(5)] = True  # False runs the jobs without a tracer.
+
+    @property
+    def is_synthetic(self) -> bool:
+        """The synthetic pipeline is part of skyledger and reads no file, so its results need no record."""
+        return self.module_name == SYNTHETIC_MODULE
+
+    @property
+    def is_observable(self) -> bool:
+        return self.observe and not (self.in_worker or self.is_synthetic)
 
     @property
     def is_batch(self) -> bool:
@@ -165,6 +176,8 @@ class PipelineSpec(StoredMap, frozen=True):
     # Version 1 covers neither `imported_modules` nor the files under a symbolic link to a directory.
     code_digest_version: Annotated[int, AddedIn(2)] = 1
     imported_modules: Annotated[tuple[str, ...], AddedIn(2)] = ()  # More modules that `code_digest` covers.
+    # The encoded `software.records.Record` of the pipeline's own files, as the submitter had them.
+    submitted_files: Annotated[bytes, AddedIn(5)] = b""
 
     def __post_init__(self) -> None:
         for path in map(PurePosixPath, self.list_files()):

@@ -38,6 +38,14 @@ class WorkerContext:
     loader: CampaignLoader
     allows_in_worker: bool  # False if this process may have credentials for the site's storage.
     shared_runner: AttemptRunner | None  # Runs the jobs of all workers, if the process has several.
+    get_cluster_id: Callable[[], str | None]
+
+    @property
+    def variable_key(self) -> bytes:
+        """The key of the variables' hashes in records. No release contains the cluster's random id."""
+        cluster_id = self.get_cluster_id()
+        assert cluster_id is not None, "only a worker that has reached its registry leader builds records"
+        return f"skyledger variables {cluster_id}".encode()
 
     def count_concurrent_jobs(self, job: Resources) -> int:
         return count_concurrent_jobs(self.slot_count, self.resources, job)

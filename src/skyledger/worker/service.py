@@ -89,6 +89,7 @@ async def run_worker(
         loader=loader or CampaignLoader(),
         allows_in_worker=not cluster.sites[site].uses_s3,
         shared_runner=shared_runner,
+        get_cluster_id=lambda: network.validator.hello.cluster_id,
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:
