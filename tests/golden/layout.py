@@ -1,6 +1,7 @@
 """Describes the stored types, one line per field. As a script, it pins those of the unreleased version."""
 
 import enum
+import re
 import types
 import typing
 from pathlib import Path
@@ -98,7 +99,13 @@ def read_layout(version):
 
 
 def list_incompatible_lines(released_lines, lines):
-    """A later layout may only add types, members of unions, and fields with `AddedIn` and a default."""
+    """A later layout may only add types, members of unions, and fields with `AddedIn` and a default.
+
+    It may also allow any string where only the names of the two first stages were allowed.
+    """
+    released_lines = {
+        re.sub(r"'image' \| 'patch'|(?<=: )'(image|patch)'", "str", line) for line in released_lines
+    }
     released_keys = {line.partition(":")[0] for line in released_lines}
     undeclared_fields = {
         line

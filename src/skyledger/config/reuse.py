@@ -1,18 +1,18 @@
 """The `[[rerun]]` tables of a campaign file."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta
 
 from skyledger.config.schema import Section
-from skyledger.specs.reuse import RerunRule, StageName
+from skyledger.specs.reuse import RerunRule
 
 _Names = str | Annotated[tuple[str, ...], Meta(min_length=1, max_length=1000)] | None
 _ExposureIds = int | str | Annotated[tuple[int | str, ...], Meta(min_length=1, max_length=100_000)] | None
 
 
 class RerunConfig(Section, frozen=True):
-    stage: StageName | None = None
+    stage: Literal["image", "patch"] | None = None
     exposure: _ExposureIds = None
     site: _Names = None
     version: _Names = None

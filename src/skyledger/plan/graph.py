@@ -2,16 +2,18 @@
 
 import itertools
 from array import array
+from collections.abc import Iterable
 from functools import cached_property
 
-from skyledger.specs.reuse import StageName
+from skyledger.specs.stages import SHORTHAND_STAGES, Dimension, Stage
 from skyledger.specs.stored import StoredMap
 
 
 class BlockGraph(StoredMap, frozen=True, dict=True):
-    """Blocks are numbered from 0. Block `s` below `shard_count` is the patch block of shard `s`.
+    """Blocks are numbered from 0. Each stage has a range of them.
 
-    The remaining blocks are image blocks. Every block has at least one job, numbered from 0 in sky order.
+    Block `s` below `shard_count` stands for shard `s`: it has the shard's jobs of the stage with the catalog.
+    Every block has at least one job, numbered from 0 in sky order.
     """
 
     shard_centers: list[tuple[float, float, float]]  # Unit vectors.
@@ -36,6 +38,28 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     def block_count(self) -> int:
         return len(self.job_counts)
 
+    @property
+    def stages(self) -> tuple[Stage, ...]:
+        return SHORTHAND_STAGES
+
+    @cached_property
+    def stage_blocks(self) -> dict[str, range]:
+        """By stage name, in the order of `stages`."""
+        shards, others = range(self.shard_count), range(self.shard_count, self.block_count)
+        return {stage.name: shards if stage.has_catalog else others for stage in self.stages}
+
+    @cached_property
+    def stage_job_counts(self) -> dict[str, int]:
+        """By stage name, in the order of `stages`."""
+        return {
+            name: sum(self.job_counts[item.start : item.stop]) for name, item in self.stage_blocks.items()
+        }
+
+    @cached_property
+    def _block_stages(self) -> list[Stage]:
+        stages = sorted(self.stages, key=lambda stage: self.stage_blocks[stage.name].start)
+        return [stage for stage in stages for _ in self.stage_blocks[stage.name]]
+
     @cached_property
     def inputs(self) -> list[list[int]]:
         """The ascending image blocks that each block reads; empty for an image block."""
@@ -53,11 +77,15 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
 
     @cached_property
     def patch_job_count(self) -> int:
-        return sum(self.job_counts[: self.shard_count])
+        return self.count_jobs(range(self.block_count), Dimension.PATCH)
 
     @cached_property
     def image_job_count(self) -> int:
-        return sum(self.job_counts[self.shard_count :])
+        return self.count_jobs(range(self.block_count), Dimension.DETECTOR)
+
+    def count_jobs(self, blocks: Iterable[int], dimension: Dimension) -> int:
+        """Count the jobs of those `blocks` whose stage has `dimension`."""
+        return sum(self.job_counts[block] for block in blocks if self.get_dimension(block) is dimension)
 
     def list_common_inputs(self, readers: tuple[int, ...]) -> list[int]:
         """Return the ascending image blocks that all of `readers` read."""
@@ -66,12 +94,21 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     def is_patch_block(self, block: int) -> bool:
         return block < len(self.shard_centers)
 
-    def get_stage_name(self, block: int) -> StageName:
-        return "patch" if self.is_patch_block(block) else "image"
+    def is_shard(self, block: int) -> bool:
+        return block < len(self.shard_centers)
+
+    def get_stage(self, block: int) -> Stage:
+        return self._block_stages[block]
+
+    def get_stage_name(self, block: int) -> str:
+        return self._block_stages[block].name
+
+    def get_dimension(self, block: int) -> Dimension:
+        return self._block_stages[block].dimension
 
     def can_run(self, block: int, site: str) -> bool:
         """False if `block` is an image block whose raw images `site` cannot read."""
-        if not self.site_sets or self.is_patch_block(block):
+        if not self.site_sets or self.get_dimension(block) is not Dimension.DETECTOR:
             return True
         return site in self.site_sets[self.get_site_set_index(block)]
 

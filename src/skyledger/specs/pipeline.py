@@ -9,6 +9,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta
 
+from skyledger.specs.stages import SHORTHAND_STAGES, Stage
 from skyledger.specs.stored import AddedIn, StoredMap
 
 AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
@@ -185,11 +186,30 @@ class PipelineSpec(StoredMap, frozen=True):
                 raise ValueError(f"files: {str(path)!r} must be a relative path without '..'")
 
     @property
+    def stage_table(self) -> tuple[Stage, ...]:
+        return SHORTHAND_STAGES
+
+    @property
     def stages(self) -> dict[str, StageSpec]:
-        return {"image": self.image, "patch": self.patch}
+        """By name, in the order of `stage_table`."""
+        first, second = self.stage_table
+        return {first.name: self.image, second.name: self.patch}
+
+    @property
+    def catalog_stage(self) -> StageSpec:
+        """The stage whose `publish` and `tables` make up a release."""
+        return next(self.stages[stage.name] for stage in self.stage_table if stage.has_catalog)
+
+    def get_stage(self, name: str) -> Stage:
+        return next(stage for stage in self.stage_table if stage.name == name)
+
+    def list_read_outputs(self, source: Stage) -> list[str]:
+        """Return the outputs of `source` that a later stage reads."""
+        readers = (self.stages[stage.name] for stage in self.stage_table if source.name in stage.sources)
+        return list(dict.fromkeys(name for reader in readers for name in reader.inputs))
 
     def list_files(self) -> list[str]:
-        return [*self.files, *self.image.files, *self.patch.files]
+        return [*self.files, *(path for stage in self.stages.values() for path in stage.files)]
 
     def list_external_inputs(self) -> list[tuple[str, ExternalInputSpec]]:
         return [item for stage in self.stages.values() for item in stage.external_inputs.items()]

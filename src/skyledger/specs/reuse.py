@@ -1,6 +1,6 @@
 """What a successor may reuse, as the ledger and a release store it (R17)."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import msgspec
 from msgspec.structs import asdict
@@ -8,8 +8,8 @@ from msgspec.structs import asdict
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
 from skyledger.specs.stored import AddedIn, StoredMap
 
-StageName = Literal["image", "patch"]
-STAGE_NAMES: tuple[StageName, StageName] = ("image", "patch")  # Indexed by `is_patch_block`.
+StageName = str
+STAGE_NAMES = ("image", "patch")
 
 # A fingerprint has every field of `PipelineSpec` and `StageSpec` but these, so a new field forbids reuse
 # until it is listed here.
