@@ -164,6 +164,8 @@ def _describe_table(table: TableSummary) -> dict[str, str]:
         "No column": ", ".join(
             f"{key} is {value}" for key, value in defaults.items() if key not in table.columns
         ),
+        "Footprint": ", ".join(table.footprint_columns)
+        + (f" (input margin: {margin} arcseconds)" if (margin := table.footprint_margin_arcsec) else ""),
         "Kept for jobs": ", ".join(table.kept_columns),
     }
 

@@ -89,6 +89,7 @@ class ExposuresConfig(Section, frozen=True):
     angle_unit: AngleUnit | None = None
     keep_columns: tuple[str, ...] | None = None  # The columns that jobs can read; None keeps all.
     readable_at: Sites | ReadabilityRule | None = None  # None means every site.
+    unchecked_columns: tuple[str, ...] = ()  # Columns that resemble an image's geometry, but are not.
 
     @property
     def readability_rule(self) -> ReadabilityRule | None:

@@ -45,7 +45,7 @@ def plan_survey(survey: Survey, config: CampaignConfig, base: Shards | None = No
 def assemble_plan(
     exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec, base: Shards | None = None
 ) -> Plan:
-    camera = replace(camera, margin=math.radians(sky.input_margin_arcsec / 3600))
+    camera = replace(camera, margin=max(camera.margin, math.radians(sky.input_margin_arcsec / 3600)))
     patches_per_image = estimate_patches_per_image(camera, sky.patch_order)
     limits.IMAGE_JOBS.check_count(len(exposures) * camera.detector_count)
     limits.EXPOSURE_OVERLAPS.check_count(patches_per_image * camera.detector_count)

@@ -11,8 +11,13 @@ from skyledger.plan.tables.exposure_table import Survey, read_exposure_table
 
 
 def load_campaign_survey(config: CampaignConfig) -> Survey:
-    is_synthetic = config.pipeline.synthetic is not None
-    return load_survey(config.exposures, config.camera, config.shares, has_synthetic_pipeline=is_synthetic)
+    return load_survey(
+        config.exposures,
+        config.camera,
+        config.shares,
+        has_synthetic_pipeline=config.pipeline.synthetic is not None,
+        input_margin_arcsec=config.sky.input_margin_arcsec,
+    )
 
 
 def load_survey(
@@ -21,6 +26,7 @@ def load_survey(
     shares: Mapping[str, float],
     *,
     has_synthetic_pipeline: bool = False,
+    input_margin_arcsec: float = 0,
 ) -> Survey:
     if config.synthetic is not None:
         survey = Survey(
@@ -28,7 +34,9 @@ def load_survey(
         )
     else:
         assert config.path is not None
-        survey = read_exposure_table(Path(config.path), config, camera_config, shares, has_synthetic_pipeline)
+        survey = read_exposure_table(
+            Path(config.path), config, camera_config, shares, has_synthetic_pipeline, input_margin_arcsec
+        )
     if isinstance(config.readable_at, tuple):
         sites = [tuple(sorted(set(config.readable_at)))] * len(survey.exposures)
         survey = survey._replace(exposures=survey.exposures.restrict_sites(sites))

@@ -66,12 +66,16 @@ class Request:
     read_all: bool
     allow_short_rows: bool
     text_names: frozenset[str] = frozenset()  # Columns that are declared as text.
+    extra_names: re.Pattern[str] | None = None  # Matches more normalized names to read.
 
     def count_matches(self, names: Iterable[str]) -> int:
         return sum(normalize_name(name) in self.known_names for name in names)
 
     def select_names(self, names: Iterable[str]) -> list[str]:
-        return [name for name in names if self.read_all or normalize_name(name) in self.known_names]
+        return [name for name in names if self.read_all or self._is_selected(normalize_name(name))]
+
+    def _is_selected(self, name: str) -> bool:
+        return name in self.known_names or bool(self.extra_names and self.extra_names.fullmatch(name))
 
     def choose_table(self, schemas: Mapping[str, Sequence[str]], sufficient_match_count: float = 2) -> str:
         """Return a key of `schemas`. Tables that reach `sufficient_match_count` known names rank equally."""

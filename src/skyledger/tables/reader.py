@@ -58,12 +58,16 @@ _UNSUPPORTED_FORMATS = {
 
 
 def read_table(
-    path: Path, column_names: Iterable[str], table_name: str | None = None, *, read_all: bool = False
+    path: Path,
+    column_names: Iterable[str],
+    table_name: str | None = None,
+    *,
+    read_all: bool = False,
+    extra_names: re.Pattern[str] | None = None,
 ) -> Table:
-    """Read those of `column_names` that a user's file has, or all. Raises `InputError`."""
-    request = Request(
-        frozenset(map(normalize_name, column_names)) - {""}, table_name, read_all, allow_short_rows=True
-    )
+    """Read those of `column_names` and `extra_names` that a user's file has, or all. Raises `InputError`."""
+    known_names = frozenset(map(normalize_name, column_names)) - {""}
+    request = Request(known_names, table_name, read_all, allow_short_rows=True, extra_names=extra_names)
     try:
         return read_requested_table(path, request)
     except TableChoiceError as error:

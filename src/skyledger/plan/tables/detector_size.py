@@ -1,16 +1,15 @@
 """Infers the detector of a table in which each row is one image: Rubin's CcdVisit, or ObsCore."""
 
-import re
-from dataclasses import replace
+from collections.abc import Sequence
 
 import numpy as np
 
 from skyledger.plan.arrays import FloatArray
-from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
-from skyledger.plan.sphere import compute_dot_products, compute_unit_vectors, quantize_angles
+from skyledger.plan.sphere import compute_dot_products
 from skyledger.plan.tables import selection
-from skyledger.plan.tables.regions import Disc, parse_region
+from skyledger.plan.tables.geometry_columns import get_scale_per_pixel, read_region
+from skyledger.plan.tables.statements import Diameter, Layout, Outline, Statement
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, parse_number
 
@@ -31,7 +30,7 @@ def infer_detector_size(table: Table, columns: list[Column], exposures: Exposure
     """Return the width and height in degrees that enclose every row's image."""
     if len(columns) == len(selection.DETECTOR_SIZE_NAMES):
         width, height, scale = (max(table.parse_column(column, parse_number, 0.0)) for column in columns)
-        scale *= _get_arcseconds_per_unit(table, columns[-1])
+        scale *= get_scale_per_pixel(table, columns[-1], "arcsec")
         size_deg = width * scale / 3600, height * scale / 3600
     else:
         # ObsCore defines s_fov as a diameter, but some archives give the side, which a rotated image exceeds.
@@ -42,27 +41,36 @@ def infer_detector_size(table: Table, columns: list[Column], exposures: Exposure
                 f"{' or '.join(column.name for column in columns)}; set camera.detector_size_deg"
             )
         size_deg = float(sides.max()), float(sides.max())
-    if min(size_deg) < 0.001 or max(size_deg) > 10:
+    return check_detector_size(table, [column.name for column in columns], size_deg)
+
+
+def check_detector_size(
+    table: Table, names: Sequence[str], size_deg: tuple[float, float]
+) -> tuple[float, float]:
+    """Return `size_deg`, which follows from the columns `names`."""
+    if not all(0.001 <= side <= 10 for side in size_deg):
         raise InputError(
             f"{table.path}: each row is one image, but no size from 0.001 to 10 degrees follows from "
-            f"{', '.join(column.name for column in columns)}; set camera.detector_size_deg"
+            f"{', '.join(names)}; set camera.detector_size_deg"
         )
     return size_deg
 
 
-def _get_arcseconds_per_unit(table: Table, pixel_scale: Column) -> float:
-    unit = re.sub(r"\s*/\s*pix(el)?$|[ .]pix(el)?(\*\*)?-1$", "", pixel_scale.declared_unit)
-    return table.get_unit_scale(replace(pixel_scale, declared_unit=unit), "arcsec") or 1
-
-
-def check_field_size(table: Table, exposures: Exposures, camera: Camera) -> None:
-    """Refuse rows whose footprints are too small to be whole exposures of `camera`."""
-    field_deg = 2 * np.degrees(camera.field_radius)
-    for column in find_size_columns(table, has_detector_rows=False)[:1]:
-        if 0 < (side := _measure_sides(table, column, exposures).max()) < _MIN_FIELD_FRACTION * field_deg:
+def check_field_size(table: Table, statements: Sequence[Statement], layout: Layout) -> None:
+    """Refuse rows whose footprints are too small to be whole exposures of a mosaic."""
+    field_deg = 2 * np.degrees(layout.camera.field_radius)
+    for statement in statements:
+        if isinstance(statement, Outline):
+            sides = statement.measure_sizes(layout)
+        elif isinstance(statement, Diameter):
+            sides = statement.diameters
+        else:
+            continue
+        if 0 < (side := np.degrees(np.fmax.reduce(sides, axis=None))) < _MIN_FIELD_FRACTION * field_deg:
             raise InputError(
-                f"{table.path}: {column.name} makes each row at most {side:.2f} degrees wide, but the "
-                f"camera {camera.name} is {field_deg:.2f} degrees wide; omit [camera] for single images"
+                f"{table.path}: {', '.join(statement.names)} makes each row at most {side:.2f} degrees wide, "
+                f"but the camera {layout.camera.name} is {field_deg:.2f} degrees wide; omit [camera] for "
+                "single images, or list a detector's columns in exposures.unchecked_columns"
             )
 
 
@@ -72,12 +80,12 @@ def _measure_sides(table: Table, column: Column, exposures: Exposures) -> FloatA
         return np.multiply(
             table.parse_column(column, parse_number, 0.0), table.get_unit_scale(column, "deg") or 1
         )
-    regions = table.parse_column(column, parse_region, list[Disc]())
-    rows = np.repeat(np.arange(len(regions)), list(map(len, regions)))
-    ra, dec, radius = np.reshape([disc for region in regions for disc in region], (-1, 3)).T
-    vectors = compute_unit_vectors(quantize_angles(ra), quantize_angles(dec))
-    x, y, z = (compute_dot_products(axis, vectors) for axis in exposures.compute_axes(rows))
-    angles = np.arctan2(np.abs([x, y]).max(axis=0), z) + np.radians(radius)
-    sides = np.zeros(len(regions))
-    np.maximum.at(sides, rows, 2 * np.degrees(np.tan(np.minimum(angles, 1))))
+    try:
+        outline = read_region(table, column, may_rotate_box=True)
+    except InputError as error:
+        raise InputError(f"{error}; set camera.detector_size_deg") from None
+    x, y, z = (compute_dot_products(axis, outline.vectors) for axis in exposures.compute_axes(outline.rows))
+    angles = np.arctan2(np.abs([x, y]).max(axis=0), z) + outline.radii
+    sides = np.zeros(len(exposures))
+    np.maximum.at(sides, outline.rows, 2 * np.degrees(np.tan(np.minimum(angles, 1))))
     return sides

@@ -1,5 +1,6 @@
 """Interprets a survey's exposure table."""
 
+import math
 import re
 from collections.abc import Mapping
 from dataclasses import replace
@@ -16,11 +17,12 @@ from skyledger.plan.camera import Camera, build_lsstcam, parse_detector_name
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.rows import ExposureRows, compress_rows
 from skyledger.plan.sphere import compute_unit_vectors, quantize_angles
-from skyledger.plan.tables import selection
+from skyledger.plan.tables import coverage, selection
 from skyledger.plan.tables.alignment import check_alignment, fit_pointings
 from skyledger.plan.tables.camera_table import load_camera
 from skyledger.plan.tables.detector_size import check_field_size, find_size_columns, infer_detector_size
 from skyledger.plan.tables.detectors import parse_detectors
+from skyledger.plan.tables.geometry_columns import read_statements
 from skyledger.plan.tables.grouping import (
     combine_ids,
     find_detector_rows,
@@ -29,6 +31,7 @@ from skyledger.plan.tables.grouping import (
 )
 from skyledger.plan.tables.instrument import check_instrument, has_bare_pointings, identify_camera
 from skyledger.plan.tables.readability import parse_site_sets
+from skyledger.plan.tables.statements import Layout, LinearWcs, Outline, Statement
 from skyledger.plan.tables.values import (
     convert_to_scalars,
     find_angle_unit,
@@ -41,6 +44,7 @@ from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table
 
 _ANGLE_KEYS = ("ra", "dec", "rotation")
+_MIN_DETECTOR_SIZE_DEG = (0.001, 0.001)
 _MAX_RADIANS = {"ra": 7, "dec": 1.7, "rotation": 7}  # Rounding and dithering can exceed 2 pi and pi / 2.
 # A name's suffix that says nothing about the unit.
 _NEUTRAL_SUFFIX = re.compile(
@@ -58,6 +62,8 @@ class TableSummary(msgspec.Struct):
     units: dict[str, str]  # By key.
     kept_columns: tuple[str, ...]
     inferred_detector_size_deg: tuple[float, float] | None
+    footprint_columns: tuple[str, ...]  # The planned footprints cover what these state.
+    footprint_margin_arcsec: int  # The input margin that this needs.
 
 
 class Survey(NamedTuple):
@@ -74,6 +80,7 @@ def read_exposure_table(
     camera_config: CameraConfig,
     shares: Mapping[str, float],
     has_synthetic_pipeline: bool,
+    input_margin_arcsec: float,
 ) -> Survey:
     table = selection.read_known_columns(path, config)
     if table.columns and not table.row_count:
@@ -91,8 +98,15 @@ def read_exposure_table(
     camera = load_camera(camera_config) if camera_config.is_specified else None
     # Like [exposures.synthetic], bare pointings with [pipeline.synthetic] describe no real image.
     is_synthetic = has_synthetic_pipeline and not camera and has_bare_pointings(table, columns)
+    statements = read_statements(table, config)
     if not (camera or size_columns):
-        camera = build_lsstcam() if is_synthetic else identify_camera(table, columns)
+        has_outlines = any(
+            isinstance(item, Outline) or (isinstance(item, LinearWcs) and item.has_size)
+            for item in statements
+        )
+        camera = (
+            build_lsstcam() if is_synthetic else identify_camera(table, columns, has_outlines=has_outlines)
+        )
     mosaic = camera if camera and camera.detector_count > 1 else None
     columns |= selection.choose_key_columns(table, config, mosaic)
     columns |= selection.choose_position_columns(table, config, columns["id"], is_per_detector=not mosaic)
@@ -104,8 +118,21 @@ def read_exposure_table(
     rows = _parse_exposures(table, columns, config)
     if rule:
         rows = rows.restrict_sites(parse_site_sets(table, columns["readable_at"], rule, shares))
-    size_deg = None if camera else infer_detector_size(table, size_columns, rows)
-    camera = camera or load_camera(CameraConfig(detector_size_deg=size_deg))
+    size_deg = infer_detector_size(table, size_columns, rows) if size_columns and not camera else None
+    layout = Layout(
+        rows,
+        camera or load_camera(CameraConfig(detector_size_deg=size_deg or _MIN_DETECTOR_SIZE_DEG)),
+        None if mosaic else np.zeros(len(rows), np.int64),
+        has_rotation="rotation" in columns,
+        is_north_up=config.columns.get("rotation") == "",
+    )
+    if not mosaic:
+        layout, enlarged_size_deg = coverage.fit_single_detector(
+            table, statements, layout, has_size=bool(camera or size_deg), is_size_inferred=not camera
+        )
+        size_deg = enlarged_size_deg or size_deg
+        _check_orientation_names(table, config, statements, layout)
+    rows, camera = layout.pointings, layout.camera
     row_ids = rows.ids
     if "detector" in columns:
         columns["detector"] = normalize_integers(table, columns["detector"])
@@ -114,7 +141,7 @@ def read_exposure_table(
         check_instrument(table, columns, mosaic)
     if "detector" not in columns:
         if mosaic:
-            check_field_size(table, rows, mosaic)
+            check_field_size(table, statements, layout)
         kept_rows = _find_exposure_rows(table, rows, row_ids)[:, None]
         exposures = rows.select_rows(kept_rows[:, 0])
         if mosaic and not is_synthetic:
@@ -122,8 +149,14 @@ def read_exposure_table(
     elif mosaic:
         kept_rows = find_detector_rows(table, rows.ids, columns["detector"], mosaic)
         exposures = _merge_detector_rows(table, columns, config, mosaic, rows, row_ids, kept_rows)
+        detectors = np.array(table.parse_column(columns["detector"], mosaic.find_detector))
+        layout = replace(
+            layout, pointings=exposures.select_rows(exposures.ids.searchsorted(rows.ids)), detectors=detectors
+        )
     else:
         camera, exposures, kept_rows = _sort_images(table, columns["detector"], camera, rows, row_ids)
+    margin_arcsec = coverage.find_required_margin(table, statements, layout, input_margin_arcsec)
+    camera = replace(camera, margin=math.radians(margin_arcsec / 3600))
 
     kept = {
         column.name: convert_to_scalars(table, column)
@@ -131,9 +164,19 @@ def read_exposure_table(
     }
     find_distinct_rows(table, row_ids, kept, "omit that column from exposures.keep_columns")
     names = {key: columns[key].name for key in (*COLUMN_KEYS, "readable_at") if key in columns}
+    if layout.has_rotation and "rotation" not in names:
+        names["rotation"] = "WCS"
     units = {key: _get_angle_unit(columns[key], config) for key in _ANGLE_KEYS if key in columns}
     summary = TableSummary(
-        str(path), table.row_count, table.row_count - kept_rows.size, names, units, tuple(kept), size_deg
+        str(path),
+        table.row_count,
+        table.row_count - kept_rows.size,
+        names,
+        units,
+        tuple(kept),
+        size_deg,
+        tuple(coverage.list_names(statements)),
+        margin_arcsec,
     )
     key_columns = {key: name for key in ("id", "detector") if (name := config.columns.get(key))}
     if len(table.find_columns([name for group in selection.COLUMN_NAMES["id"] for name in group])) > 1:
@@ -144,10 +187,28 @@ def read_exposure_table(
 def _require_rotation(table: Table, columns: dict[str, Column], config: ExposuresConfig) -> None:
     """A rotation of 0 is right for an equatorial mount such as DECam's, but no table says so."""
     if "rotation" not in columns.keys() | config.columns.keys():
-        raise InputError(
-            f"{table.path} has no rotation; set exposures.columns.rotation to the column with the position "
-            'angle of the camera\'s +y axis, or to "" if +y points north in every exposure'
-        )
+        raise _build_rotation_error(table, selection.find_orientation_names(table, config))
+
+
+def _check_orientation_names(
+    table: Table, config: ExposuresConfig, statements: list[Statement], layout: Layout
+) -> None:
+    """Single images have the rotation 0 unless a column suggests another, and no outline shows its effect."""
+    if layout.has_rotation or layout.is_north_up:
+        return
+    checked_names = coverage.list_names(statements)
+    names = [name for name in selection.find_orientation_names(table, config) if name not in checked_names]
+    if names and np.isnan(coverage.measure_outlines(statements, layout)).any():
+        raise _build_rotation_error(table, names)
+
+
+def _build_rotation_error(table: Table, candidates: list[str]) -> InputError:
+    hint = f"{', '.join(map(repr, candidates))} may state an orientation in an unknown convention, so "
+    return InputError(
+        f"{table.path}: {hint if candidates else ''}the table has no rotation; "
+        "set exposures.columns.rotation to the column with the position angle of the camera's +y axis, "
+        'or to "" if +y points north in every exposure'
+    )
 
 
 def _merge_detector_rows(

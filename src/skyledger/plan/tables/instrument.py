@@ -18,10 +18,19 @@ def has_bare_pointings(table: Table, columns: Mapping[str, Column]) -> bool:
     return len(table.names) - ("readable_at" in columns) == len(_POINTING_KEYS)
 
 
-def identify_camera(table: Table, columns: Mapping[str, Column]) -> Camera:
-    """Return the camera of a campaign without `[camera]`. `columns` has the chosen column of each key."""
-    if "instrument" in columns or all(map(table.find_columns, _OPSIM_NAMES)):
-        return build_lsstcam()  # `check_instrument` refuses any other instrument.
+def identify_camera(table: Table, columns: Mapping[str, Column], *, has_outlines: bool) -> Camera | None:
+    """Return the camera of a campaign without `[camera]`, or None if each row's outline is one image."""
+    names = (
+        table.parse_column(columns["instrument"], lambda name: normalize_name(str(name)), "")
+        if "instrument" in columns
+        else []
+    )
+    if any(name.startswith("lsstcam") for name in names) or all(map(table.find_columns, _OPSIM_NAMES)):
+        return build_lsstcam()
+    if has_outlines:
+        return None
+    if names:
+        return build_lsstcam()  # `check_instrument` refuses it, and names the instrument.
     raise InputError(f"{table.path}: the table does not identify its camera; {_REMEDY}")
 
 

@@ -4,19 +4,38 @@ import math
 import re
 from typing import Any
 
+import numpy as np
+
+from skyledger.plan.images import convert_to_ra_dec
+from skyledger.plan.sphere import compute_camera_axes, quantize_angles
+
 Disc = tuple[float, float, float]  # ra, dec and radius, in degrees.
 
 _TOKEN = re.compile(r"([+-]?(?:\d+\.?\d*|\.\d+)(?:e[+-]?\d+)?)d?|([a-z]\w*|[^\s,()\[\]{}<>'\"])")
-_SHAPES = frozenset(("polygon", "circle", "box", "range"))
+_SHAPES = frozenset(("polygon", "circle", "box", "range", "position", "point"))
 # Frames within an arcsecond of ICRS, operators whose operands enclose their result, and reference positions.
 _IGNORED_WORDS = frozenset(
     {"icrs", "fk5", "j2000", "unknownframe", "spherical2", "union", "intersection"}
     | {"geocenter", "barycenter", "heliocenter", "topocenter", "unknownrefpos"}
 )
+_FIRST_WORDS = _SHAPES | _IGNORED_WORDS | {"ellipse", "convex", "difference", "not", "moc", "galactic", "fk4"}
 _RANGE_STEPS = 8
 
 
-def parse_region(value: Any) -> list[Disc]:
+def is_region(value: Any) -> bool:
+    """Return whether `value` is meant as a shape, even one that `parse_region` refuses."""
+    tokens = _TOKEN.findall(str(value).lower())
+    words = [word for _, word in tokens if word]
+    return len(tokens) - len(words) >= 3 and (words[0] in _FIRST_WORDS if words else not _is_label(value))
+
+
+def _is_label(value: Any) -> bool:
+    """As in "12-3-4", a label's numbers have no separator. Pixel bounds are integers, or too few."""
+    texts = re.findall(r"[^\s,()\[\]{}<>]+", str(value))
+    return not (len(texts) == 3 or len(texts) >= 6) or "." not in str(value)
+
+
+def parse_region(value: Any, *, may_rotate_box: bool = False) -> list[Disc]:
     """Return discs whose convex hull contains the region. Raises ValueError for any other frame or shape."""
     text = str(value).lower()
     # pgSphere writes a polygon in braces and a circle in angle brackets, in radians unless suffixed by "d".
@@ -28,20 +47,30 @@ def parse_region(value: Any) -> list[Disc]:
         elif word in _SHAPES:
             shapes.append((word, []))
         elif word not in _IGNORED_WORDS:
-            raise ValueError(f"has the unsupported frame or shape {word!r}; set camera.detector_size_deg")
+            raise ValueError(f"has the unsupported frame or shape {word!r}")
     if len(shapes) > 1 and not shapes[0][1]:
         del shapes[0]
-    return [disc for shape in shapes for disc in _enclose_shape(*shape)]
+    return [disc for shape in shapes for disc in _enclose_shape(*shape, may_rotate_box)]
 
 
-def _enclose_shape(shape: str, numbers: list[float]) -> list[Disc]:
+def _enclose_shape(shape: str, numbers: list[float], may_rotate_box: bool) -> list[Disc]:
     if any(abs(number) > 360 for number in numbers):
         raise ValueError("has a number outside [-360, 360] degrees")
     match shape, numbers:
         case "circle" | "", [ra, dec, radius]:
             return [(ra, dec, radius)]
-        case "box", [ra, dec, width, height]:
+        case "position" | "point", [ra, dec]:
+            return [(ra, dec, 0)]
+        case "box", [ra, dec, width, height] if may_rotate_box:
             return [(ra, dec, math.hypot(width, height) / 2)]
+        case "box", [ra, dec, width, height]:
+            east, north, center = compute_camera_axes(*quantize_angles([[ra], [dec], [0.0]]))
+            x, y = np.tan(
+                np.radians([[-width, width, width, -width], [-height, -height, height, height]]) / 2
+            )
+            return [
+                (*corner, 0) for corner in zip(*convert_to_ra_dec(center + x * east + y * north), strict=True)
+            ]
         case "range", [min_ra, max_ra, min_dec, max_dec]:
             # The range's edges of constant declination are curved, so they are sampled in steps.
             step = (max_ra - min_ra) % 360 / _RANGE_STEPS

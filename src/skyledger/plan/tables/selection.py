@@ -8,6 +8,7 @@ from pathlib import Path
 
 from skyledger.config.campaign import ExposuresConfig
 from skyledger.plan.camera import Camera
+from skyledger.plan.tables.geometry_columns import GEOMETRY_NAME
 from skyledger.plan.tables.grouping import varies_within_exposure
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, clean_value, normalize_name
@@ -54,14 +55,17 @@ COLUMN_NAMES: dict[str, tuple[tuple[str, ...], ...]] = {
 }
 # Normalised names of columns that compete with a recognised one, but whose convention is unknown.
 _DITHER_NAMES = {"ra": r".*dith.*ra", "dec": r".*dith.*dec", "rotation": r".*dith.*rot.*"}
-_ROTATION_NAMES = (
-    r"(.*dith.*|cam|field|sky|boresight)?rot.*|.*rotation.*|posang.*|crota\d|orientat.*|(inst|sky)?pa"
+_ROTATION_NAMES = re.compile(
+    r"(.*dith.*|cam|field|sky|boresight|inst?|tel|de|img|image)?rot.*|.*(rotat|rotang|orient|rollang).*|crota\d?"
+    r"|.*pos(ition)?ang.*|(inst|sky|tel|cam|det|img|field)?(pa|roll|angle?)|pa(aper|v3|deg|rad)|rollref|.*v3i?yang.*"
 )
+_ROTATION_WORDS = frozenset(("pa", "roll", "rot", "theta", "twist", "yaw"))
+_UNRELATED_ANGLES = re.compile(r"psf|seeing|ellip|beam|moon|sun|wind|press|proto")
 _REQUIRED_KEYS = ("id", "ra", "dec")
 
 
 def read_known_columns(path: Path, config: ExposuresConfig) -> Table:
-    return read_table(path, _list_known_names(config), config.table)
+    return read_table(path, _list_known_names(config), config.table, extra_names=GEOMETRY_NAME)
 
 
 def choose_column(table: Table, key: str, config: ExposuresConfig) -> Column | None:
@@ -74,8 +78,6 @@ def choose_column(table: Table, key: str, config: ExposuresConfig) -> Column | N
             if key in _DITHER_NAMES:
                 _refuse_unrecognized_columns(table, key, _DITHER_NAMES[key])
             return _get_only_match(table, matches, f"columns.{key}")
-    if key == "rotation":
-        _refuse_unrecognized_columns(table, key, _ROTATION_NAMES)
     if key not in _REQUIRED_KEYS:
         return None
     raise InputError(
@@ -108,6 +110,23 @@ def choose_position_columns(
     for key in ("ra", "dec"):
         table = _prefer_columns(table, key, config, is_preferred)
     return choose_columns(table, ("ra", "dec"), config)
+
+
+def find_orientation_names(table: Table, config: ExposuresConfig) -> list[str]:
+    """Return the names that suggest an orientation, whose sign and zero point are unknown."""
+    unchecked = set(map(normalize_name, config.unchecked_columns))
+    return [
+        name
+        for name in table.names
+        if (text := normalize_name(name)) not in unchecked
+        and not _UNRELATED_ANGLES.search(text)
+        and (
+            _ROTATION_NAMES.fullmatch(text)
+            or _ROTATION_WORDS.intersection(
+                map(str.lower, re.findall(r"[A-Z]?[a-z]+|[A-Z]+", name.partition("(")[0]))
+            )
+        )
+    ]
 
 
 def check_frames(table: Table, columns: dict[str, Column], config: ExposuresConfig) -> None:
@@ -169,14 +188,9 @@ def _refuse_unrecognized_columns(table: Table, key: str, pattern: str) -> None:
     known_names = [normalize_name(name) for names in COLUMN_NAMES[key] for name in names]
     for name in table.names:
         if re.fullmatch(pattern, normalize_name(name)) and normalize_name(name) not in known_names:
-            advice = (
-                ' if it is the position angle of +y east of north, or to "" for 0'
-                if key == "rotation"
-                else ""
-            )
             raise InputError(
                 f"{table.path}: {key} is ambiguous, because the column {name!r} may hold it; "
-                f"set exposures.columns.{key} to a column{advice}"
+                f"set exposures.columns.{key} to a column"
             )
 
 

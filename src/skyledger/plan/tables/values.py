@@ -53,8 +53,10 @@ def find_angle_unit(column: Column) -> str | None:
     return None
 
 
-def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[np.float64]:
-    """Return degrees. `key` is "ra", "dec" or "rotation"."""
+def parse_angles(
+    table: Table, key: str, column: Column, unit: str, default: float | None = None
+) -> NDArray[np.float64]:
+    """Return degrees. `key` is "ra", "dec" or "rotation". A null is an error without a `default`."""
     try:
         check_position_name(column.name)
     except ValueError as error:
@@ -68,7 +70,7 @@ def parse_angles(table: Table, key: str, column: Column, unit: str) -> NDArray[n
         return degrees
     has_degree_format = bool(_DEGREE_FORMAT.search(column.declared_unit or column.name))
     parse_value = partial(_parse_angle, key, scale, DEGREES_PER_UNIT.get(column.unit) == 1, has_degree_format)
-    return np.array(table.parse_column(column, parse_value))
+    return np.array(table.parse_column(column, parse_value, default))
 
 
 def _parse_numbers(column: Column) -> NDArray[np.float64]:
