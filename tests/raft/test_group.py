@@ -216,35 +216,6 @@ async def test_corruption_in_unread_files_is_repaired_node_by_node(suffix):
     await wait_for_items(hosts, ITEMS)
 
 
-@pytest.mark.parametrize(("suffix", "bad_offset"), [("segment", 0), ("segment", 3000), ("snapshot", 3000)])
-@simulate_test
-async def test_unreadable_sector_is_repaired(suffix, bad_offset, monkeypatch):
-    leader, follower, _ = hosts = await start_cluster()
-    await propose_items(leader)
-    await wait_for_items(hosts, ITEMS)
-    if suffix == "snapshot":
-        await follower.compact_log()
-    bad_path, open_file = find_first_file(follower, suffix), follower.disk.open_file
-    is_sector_in_use = True
-
-    def open_with_bad_sector(path, *, create=False):
-        def read_or_fail(offset, size):
-            if is_sector_in_use and path == bad_path and offset <= bad_offset < offset + size:
-                raise OSError(errno.EIO, "Input/output error")
-            return SimulatedFile.read(file, offset, size)
-
-        nonlocal is_sector_in_use
-        is_sector_in_use &= len(follower.disk.read_file(bad_path) or b"") > bad_offset
-        file = open_file(path, create=create)
-        file.read = read_or_fail
-        return file
-
-    monkeypatch.setattr(follower.disk, "open_file", open_with_bad_sector)
-    await wait_until(lambda: not is_sector_in_use, timeout_s=15)
-    await wait_for_items(hosts, ITEMS)
-    assert follower.start_count == 2
-
-
 @simulate_test
 async def test_leader_with_a_hung_write_steps_down_and_later_catches_up(monkeypatch):
     leader, *followers = hosts = await start_cluster()

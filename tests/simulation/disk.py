@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import pickle
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
@@ -97,6 +97,17 @@ def _apply_entries(entries: _Entries) -> None:
             directory.entries[name] = entry
 
 
+@dataclass(eq=False)
+class ReadFault:
+    """Fails one kind of call that only reads, without changing a stored byte."""
+
+    method: str = "read"  # Or "open_file", "get_size" or "list_directory".
+    code: int | None = errno.EIO  # None makes a read short, or a listing empty, without an error.
+    prefix: str = ""  # Of the affected paths.
+    sector: tuple[_Inode, int] | None = None  # Only the reads that include this offset of this file fail.
+    is_active: Callable[[], bool] = lambda: True  # Asked for each call that could fail.
+
+
 class SimulatedFile:
     def __init__(self, disk: "SimulatedDisk", path: str, inode: _Inode) -> None:
         self._disk = disk
@@ -104,7 +115,10 @@ class SimulatedFile:
         self._inode: _Inode | None = inode
 
     def read(self, offset: int, size: int) -> bytes:
-        return bytes(memoryview(self._get_inode().content)[offset : offset + size])
+        inode = self._get_inode()
+        data = bytes(memoryview(inode.content)[offset : offset + size])
+        is_short = self._disk.apply_read_faults("read", self._path, inode, range(offset, offset + len(data)))
+        return data[: len(data) // 2] if is_short else data
 
     def write(self, offset: int, data: Buffer) -> None:
         inode, data = self._get_inode(), bytes(data)
@@ -119,6 +133,7 @@ class SimulatedFile:
         self._get_inode().change_content(size, None)
 
     def get_size(self) -> int:
+        self._disk.apply_read_faults("get_size", self._path)
         return len(self._get_inode().content)
 
     def sync(self) -> None:
@@ -141,18 +156,21 @@ class SimulatedFile:
 class SimulatedDisk:
     def __init__(self) -> None:
         self.device = Device()
+        self.read_faults: list[ReadFault] = []
         self._root = _Directory()
         self._unsynced_operations: list[_Operation] = []
         self._free_bytes: int | None = None  # None is unlimited.
 
     def open_file(self, path: str, *, create: bool = False) -> SimulatedFile:
         directory, name = self._locate_entry(path)
+        self.apply_read_faults("open_file", path)
         if create and name not in directory.entries:
             self._change_entries({(directory, name): _Inode()})
         return SimulatedFile(self, path, self._find_inode(path))
 
     def list_directory(self, path: str) -> list[str]:
-        return sorted(self._find_directory(path).entries)
+        names = sorted(self._find_directory(path).entries)
+        return [] if self.apply_read_faults("list_directory", path) else names
 
     def make_directory(self, path: str) -> None:
         names = [name for name in path.split("/") if name]
@@ -186,10 +204,11 @@ class SimulatedDisk:
         self.sync_directory("")
 
     def rename_file(self, source: str, target: str) -> None:
-        inode = self._find_inode(source)
+        directory, name = self._locate_entry(source)
+        entry = directory.entries.get(name) or self._find_inode(source)
         with contextlib.suppress(FileNotFoundError):
             self._find_inode(target)  # Raises EISDIR for a directory.
-        self._change_entries({self._locate_entry(source): None, self._locate_entry(target): inode})
+        self._change_entries({self._locate_entry(source): None, self._locate_entry(target): entry})
 
     def remove_file(self, path: str) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -212,6 +231,30 @@ class SimulatedDisk:
             size = min(size, self._free_bytes)
             self._free_bytes -= size
         return size
+
+    def apply_read_faults(
+        self, method: str, path: str, inode: _Inode | None = None, offsets: range = range(0)
+    ) -> bool:
+        """Raise the error of a fault that affects this call, or return whether its result is incomplete."""
+        for fault in self.read_faults:
+            is_in_range = fault.sector is None or (fault.sector[0] is inode and fault.sector[1] in offsets)
+            if fault.method == method and path.startswith(fault.prefix) and is_in_range and fault.is_active():
+                if fault.code is None:
+                    return True
+                raise _create_error(fault.code, path)
+        return False
+
+    @contextlib.contextmanager
+    def fail_reads(self, fault: ReadFault) -> Iterator[None]:
+        self.read_faults.append(fault)
+        try:
+            yield
+        finally:
+            self.read_faults.remove(fault)
+
+    def fail_sector(self, path: str, offset: int) -> contextlib.AbstractContextManager[None]:
+        """The fault stays with the file when that is renamed, and spares a new file of the same name."""
+        return self.fail_reads(ReadFault(sector=(self._find_inode(path), offset)))
 
     def list_files(self) -> list[str]:
         """Return the paths of all files, recursively."""

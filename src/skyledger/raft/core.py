@@ -71,7 +71,8 @@ class RaftCore:
             if self._election.is_due:
                 self.follower = None
                 # A candidacy would make the peers wait for a slow write.
-                if self.state.clock_s >= self._earliest_candidacy_s and not self._has_slow_write():
+                is_fit = self.state.status is not Status.LEARNER and not self._has_slow_write()
+                if is_fit and self.state.clock_s >= self._earliest_candidacy_s:
                     self.start_pre_vote()
         elif self.leader.has_recent_quorum():
             self._election.reset_timer()

@@ -9,7 +9,7 @@ from skyledger.raft.errors import SyncFailedError
 from skyledger.raft.messages import Nonces
 from skyledger.raft.quorum import Status
 from skyledger.raft.state import HardState
-from skyledger.system.disk import Disk, is_out_of_descriptors
+from skyledger.system.disk import Disk, has_file, is_out_of_descriptors
 
 SEGMENT = "segment"
 SNAPSHOT = "snapshot"
@@ -67,6 +67,9 @@ class GroupDirectory:
         self.disk = disk
         self.name = name
 
+    def exists(self) -> bool:
+        return self.name in self.disk.list_directory("") or not self.is_blank()
+
     def create_directory(self) -> None:
         self.disk.make_directory(self.name)
         with convert_sync_error(self.name):
@@ -87,7 +90,7 @@ class GroupDirectory:
         self.disk.remove_file(self.get_path(kind, number))
 
     def is_blank(self) -> bool:
-        return MARKER not in self.disk.list_directory(self.name)
+        return not has_file(self.disk, f"{self.name}/{MARKER}")
 
     def set_blank(self) -> None:
         self.disk.remove_file(f"{self.name}/{MARKER}")

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from functools import partial
 from random import Random
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, Identity, Method, Network, RpcError
@@ -15,18 +16,20 @@ from skyledger.raft.frames import read_payloads
 from skyledger.raft.log import Location, Payload
 from skyledger.raft.messages import WIRE_VERSION, Ack, Heartbeat, Message
 from skyledger.raft.nonces import build_nonce
-from skyledger.raft.quorum import Membership
+from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.replication import Transfer
 from skyledger.raft.settings import Limits, Timing
 from skyledger.raft.state import NodeState, RecoveredState
 from skyledger.raft.storage import LogStorage
-from skyledger.system.disk import Disk, describe_shortage, is_disk_full, is_out_of_descriptors
+from skyledger.system.disk import Disk, is_out_of_descriptors
+from skyledger.system.disk_retry import RETRY_INTERVAL_S, DiskRetrier, PersistentDiskError
 from skyledger.system.errors import NodeReplacedError, unwrap_exception_groups
 
 logger = logging.getLogger(__name__)
 
 BULK_LANE = 1
-DISK_FULL_RETRY_S = 0.25
+IO_ERROR_TIMEOUT_S = 10.0  # Then a running node restarts, and a starting one becomes a learner (R22).
+OWN_LOG_SCAN_INTERVAL_S = 2.0
 KEEPALIVE_DELAY_TICKS = 1.5
 SCRUB_BATCH_INTERVAL_S = 1.0
 SCRUB_PASS_INTERVAL_S = 5.0
@@ -57,8 +60,11 @@ class Driver:
         self._create_state = partial(NodeState, node, membership, timing, limits)
         self._storage = LogStorage(disk, runtime_disk, name, limits.segment_bytes)
         self.core = RaftCore(self._create_state(RecoveredState(nonce=0)), random)  # Empty until recovery.
-        self.pause_cause: str | None = None  # Set while a storage call waits for space or a descriptor.
-        self._is_paused = True  # A paused core gets neither messages nor ticks.
+        self._retrier = DiskRetrier(f"the log of group {name}", self._leave_role, IO_ERROR_TIMEOUT_S)
+        self._repair_cause: str | None = None  # Set if the node has started as a learner.
+        self._failed_read: Callable[[], object] | None = None
+        self._is_running = False
+        self._has_hung_write = False
         self._is_stopped = False
         self._failure: Exception | None = None  # Raised in a caller's task, and to be raised by `run`.
         self._changed = asyncio.Event()
@@ -69,6 +75,23 @@ class Driver:
         self._method = Method(f"raft.{name}.v{WIRE_VERSION}", Message, type(None), roles, roles)
         network.register_receiver(self._method, self._receive_message)
 
+    @property
+    def pause_cause(self) -> str | None:
+        return self._repair_cause or self._retrier.failure
+
+    @property
+    def is_repairing(self) -> bool:
+        return self._repair_cause is not None
+
+    @property
+    def has_failed_read(self) -> bool:
+        return self._failed_read is not None
+
+    @property
+    def _is_paused(self) -> bool:
+        """A paused core gets neither messages nor ticks."""
+        return not self._is_running or self._has_hung_write or self._retrier.failure is not None
+
     async def run(self, *services: Service) -> None:
         """Run the core, and `services` beside it. The first failure is raised without an exception group."""
         try:
@@ -78,6 +101,14 @@ class Driver:
             # Without yielding, so that no caller's reaction to the stop can cancel this.
             self._storage.set_blank()
             raise RestartRequiredError(f"Raft group {self._name} must restart blank: {error}") from error
+        except PersistentDiskError as error:
+            raise RestartRequiredError(f"{error}, for {IO_ERROR_TIMEOUT_S:g} s") from error
+
+    async def verify_repair(self) -> None:
+        """Call before the promotion. A disk that fails every read would otherwise fill up with copies."""
+        if self._repair_cause:
+            await self._retrier.run_call(self._storage.verify_log)
+            await self._prefer_own_log()
 
     def discard_nonce(self) -> None:
         self._storage.discard_nonce()
@@ -106,7 +137,8 @@ class Driver:
     async def load_payloads(self, payloads: Sequence[Payload], snapshot_index: int) -> list[bytes] | None:
         """Return the bytes of `payloads`, which were in the log when it began at `snapshot_index`.
 
-        Return None if a later compaction may have removed their file. Any other failure ends `run`.
+        Return None if a later compaction may have removed their file, or after an I/O error, which sets
+        `has_failed_read` until the read succeeds. Corruption ends `run`.
         """
         contents = [payload.content for payload in payloads]
         locations = [content for content in contents if isinstance(content, Location)]
@@ -114,7 +146,12 @@ class Driver:
             read = partial(read_payloads, self._disk, locations)
             loaded = iter(await _retry_read(read) if locations else ())
         except (CorruptionError, OSError) as error:
-            if self.core.state.log.snapshot.index == snapshot_index:
+            if self.core.state.log.snapshot.index != snapshot_index:
+                return None
+            if isinstance(error, OSError):
+                self._failed_read = self._failed_read or read
+                self.notify_change()
+            else:
                 self._failure = error
                 self.notify_change()
                 await self.wait_until(lambda: False)  # Raises `RpcError` once `run` has ended.
@@ -139,10 +176,9 @@ class Driver:
 
     async def _run_tasks(self, services: Sequence[Service]) -> None:
         try:
-            nonce = build_nonce(self._incarnation, self._random.getrandbits(63))
-            recovered = await self._call_storage(partial(self._storage.recover_state, nonce))
+            recovered = await self._recover_state()
             self.core = RaftCore(self._create_state(recovered), self._random)
-            self.core.may_promote = False
+            self.core.may_promote, self._is_running = False, True
             logger.info(
                 "%s: started as %s in term %d", self._name, recovered.status.name, self.core.state.term
             )
@@ -150,16 +186,42 @@ class Driver:
                 tasks.create_task(self._run_ticks())
                 tasks.create_task(self._run_writes())
                 tasks.create_task(self._run_scrubber())
+                tasks.create_task(self._run_read_retries())
                 tasks.create_task(self._run_outputs(tasks))
+                if self._repair_cause:
+                    tasks.create_task(self._restart_after_promotion())
+                    tasks.create_task(self._run_own_log_scans())
                 for service in services:
                     tasks.create_task(service())
         finally:
-            self._is_paused = True
+            self._is_running = False
             self.core.step_down()
             self._renew_keepalives()
             self._storage.close()
             # The delay lets a parent task group cancel its own waiters, so that it sees only one failure.
             asyncio.get_running_loop().call_later(self.core.state.timing.heartbeat_s, self._fail_waiters)
+
+    async def _recover_state(self) -> RecoveredState:
+        nonce = build_nonce(self._incarnation, self._random.getrandbits(63))
+        try:
+            return await self._retrier.run_call(partial(self._storage.recover_state, nonce))
+        except PersistentDiskError as error:
+            self._repair_cause = f"{error}; that log is set aside until it reads again or its peers repair it"
+            logger.error("%s", self._repair_cause)
+        return await self._retrier.run_call(partial(self._storage.start_repair, nonce))
+
+    async def _restart_after_promotion(self) -> None:
+        await self.wait_until(lambda: self.core.state.status is Status.VOTER)
+        raise RestartRequiredError(f"Raft group {self._name} has copied its log from its peers")
+
+    async def _run_own_log_scans(self) -> None:
+        while True:
+            await asyncio.sleep(OWN_LOG_SCAN_INTERVAL_S)
+            await self._prefer_own_log()
+
+    async def _prefer_own_log(self) -> None:
+        if await asyncio.to_thread(self._storage.can_recover_own_log):
+            raise RestartRequiredError(f"Raft group {self._name} can read its own log again")
 
     def _fail_waiters(self) -> None:
         self._is_stopped = True
@@ -174,7 +236,8 @@ class Driver:
                 self.notify_change()
             if self.core.is_leader_with_hung_write:
                 logger.warning("%s: stepping down, and paused until a write to the disk returns", self._name)
-                self._pause_core()
+                self._has_hung_write = True
+                self._leave_role()
             self._renew_keepalives()
             await asyncio.sleep(heartbeat_s)
 
@@ -195,37 +258,33 @@ class Driver:
         while True:
             await self.wait_until(lambda: self.core.needs_write)
             write = self.core.start_write()
-            self.core.finish_write(write, await self._call_storage(partial(self._storage.store_write, write)))
+            stored = await self._retrier.run_call(partial(self._storage.store_write, write))
+            self._has_hung_write = False
+            self.core.finish_write(write, stored)
             self.notify_change()
 
     async def _run_scrubber(self) -> None:
         """Find corruption in unread frames before it accumulates on a majority of the nodes."""
         while True:
             await asyncio.sleep(SCRUB_PASS_INTERVAL_S)
-            while not await _retry_read(self._storage.scrub_batch):
+            while not await self._scrub_batch():
                 await asyncio.sleep(SCRUB_BATCH_INTERVAL_S)
 
-    async def _call_storage(self, function: Callable[[], ValueT]) -> ValueT:
-        """Run `function` in a thread. Without free space or a free descriptor, pause the core and retry."""
-        while True:
-            try:
-                result = await asyncio.to_thread(function)
-            except OSError as error:
-                if not (is_disk_full(error) or is_out_of_descriptors(error)):
-                    raise
-                if self.pause_cause is None:
-                    condition = "the disk has free space" if is_disk_full(error) else "a descriptor is free"
-                    logger.warning("%s: paused until %s: %s", self._name, condition, error)
-                self.pause_cause = describe_shortage(error)
-                self._pause_core()
-                await asyncio.sleep(DISK_FULL_RETRY_S)
-            else:
-                self._is_paused, self.pause_cause = False, None
-                return result
+    async def _scrub_batch(self) -> bool:
+        with suppress(OSError):
+            return await _retry_read(self._storage.scrub_batch)
+        return await self._retrier.run_call(self._storage.scrub_batch)
 
-    def _pause_core(self) -> None:
-        """Leave the group until the storage call in progress succeeds."""
-        self._is_paused = True
+    async def _run_read_retries(self) -> None:
+        """The task in which a read has failed may be a caller's, which should ask another node instead."""
+        while True:
+            await self.wait_until(lambda: self.has_failed_read)
+            with suppress(CorruptionError):  # Only `load_payloads` can tell it from a compaction.
+                await self._retrier.run_call(cast(Callable[[], object], self._failed_read))
+            self._failed_read = None
+            self.notify_change()
+
+    def _leave_role(self) -> None:
         self.core.step_down()
         self.notify_change()
 
@@ -275,4 +334,4 @@ async def _retry_read(function: Callable[[], ValueT]) -> ValueT:
         except OSError as error:
             if not is_out_of_descriptors(error):
                 raise
-        await asyncio.sleep(DISK_FULL_RETRY_S)
+        await asyncio.sleep(RETRY_INTERVAL_S)

@@ -4,11 +4,11 @@ from skyledger.system.errors import NodeRefusedError, SkyledgerError
 
 
 class CorruptionError(SkyledgerError):
-    """Stored bytes are missing, unreadable or do not match their checksum."""
+    """R22: bytes were read and do not match their checksum, or their absence is confirmed."""
 
 
 class RestartRequiredError(SkyledgerError):
-    """The node found corruption and is now blank. A new group and state machine repair it from peers."""
+    """The node must recover its log again, with a new group and state machine."""
 
 
 class SyncFailedError(SkyledgerError):

@@ -3,7 +3,6 @@
 A frame is a fixed header, a MessagePack record with each payload's size and checksum, and the payloads.
 """
 
-import errno
 import struct
 from collections.abc import Sequence
 from contextlib import closing
@@ -17,7 +16,7 @@ from xxhash import xxh3_64_intdigest as compute_checksum
 from skyledger.raft.errors import CorruptionError
 from skyledger.raft.log import Location
 from skyledger.specs.stored import StoredArray
-from skyledger.system.disk import Disk, File
+from skyledger.system.disk import Disk, File, open_existing_file, read_range
 from skyledger.system.errors import InputError
 
 MAGIC = b"SKRF"
@@ -68,7 +67,7 @@ def write_frame(
 
 
 def read_frame(file: File, path: str, offset: int, record_type: type[RecordT]) -> Frame[RecordT]:
-    """Verify the whole frame at `offset`, or raise `CorruptionError`."""
+    """Verify the whole frame at `offset`, or raise `CorruptionError`. An `OSError` is no verdict."""
     header = _read_header(file, path, offset)
     if header is None:
         raise CorruptionError(f"{path}: invalid frame header at offset {offset}")
@@ -83,17 +82,14 @@ def read_frame(file: File, path: str, offset: int, record_type: type[RecordT]) -
 
 def is_final_frame(file: File, path: str, offset: int) -> bool:
     """Return whether nothing was written after the invalid frame at `offset`."""
-    try:
-        header = _read_header(file, path, offset)
-        if header is not None:
-            return header.end_offset >= file.get_size()
-        remainder = _read_bytes(file, path, offset, file.get_size() - offset)
-        position = 0
-        while (position := remainder.find(MAGIC, position + 1)) > 0:
-            if _read_header(file, path, offset + position) is not None:
-                return False
-    except CorruptionError:  # Unreadable bytes may hold later frames.
-        return False
+    header = _read_header(file, path, offset)
+    if header is not None:
+        return header.end_offset >= file.get_size()
+    remainder = _read_bytes(file, path, offset, file.get_size() - offset)
+    position = 0
+    while (position := remainder.find(MAGIC, position + 1)) > 0:
+        if _read_header(file, path, offset + position) is not None:
+            return False
     return True
 
 
@@ -107,19 +103,16 @@ def read_payloads(disk: Disk, locations: Sequence[Location]) -> list[bytes]:
 
 
 def open_required_file(disk: Disk, path: str) -> File:
-    try:
-        return disk.open_file(path)
-    except FileNotFoundError as error:
-        raise CorruptionError(f"{path}: file is missing") from error
+    if (file := open_existing_file(disk, path)) is None:
+        raise CorruptionError(f"{path}: file is missing")
+    return file
 
 
 def _read_bytes(file: File, path: str, offset: int, size: int) -> bytes:
     try:
-        return file.read(offset, size)
+        return read_range(file, offset, size)
     except OSError as error:
-        if error.errno != errno.EIO:
-            raise
-        raise CorruptionError(f"{path}: cannot read {size} bytes at offset {offset}: {error}") from error
+        raise OSError(error.errno, error.strerror, path) from error  # A descriptor's errors name no file.
 
 
 def _read_location(file: File, location: Location) -> bytes:

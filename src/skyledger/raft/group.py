@@ -74,7 +74,7 @@ class RaftGroup(Generic[ResultT]):
         self._proposals: dict[tuple[int, int], asyncio.Future[ResultT]] = {}  # By term and index.
 
     async def run(self, restore_data: Service | None = None) -> None:
-        """Take part in the group until cancelled. Raise `RestartRequiredError` on finding corruption.
+        """Take part in the group until cancelled. Raise `RestartRequiredError` to repair the log.
 
         `restore_data` runs between applying the entry with a new nonce of this node and voting (R12.8).
         """
@@ -128,7 +128,7 @@ class RaftGroup(Generic[ResultT]):
 
     @property
     def pause_cause(self) -> str | None:
-        """Why this node has left the group until it can write again."""
+        """Why this node has left the group until its disk works again, or its log is repaired."""
         return self._driver.pause_cause
 
     @property
@@ -260,6 +260,8 @@ class RaftGroup(Generic[ResultT]):
     async def read_entries(self, indexes: Sequence[int], max_bytes: int) -> list[bytes]:
         """Return the data of a non-empty prefix of `indexes`. Only its first entry may pass `max_bytes`."""
         while True:
+            if self._driver.has_failed_read:
+                raise RpcError(ErrorCode.UNAVAILABLE, f"{self._node} cannot read the log of {self.name}")
             payloads = self._select_payloads(indexes, max_bytes)
             if (loaded := await self._driver.load_payloads(payloads, self._log.snapshot.index)) is not None:
                 return loaded
@@ -316,9 +318,11 @@ class RaftGroup(Generic[ResultT]):
         return payloads
 
     async def _allow_promotion(self, restore_data: Service | None) -> None:
-        if restore_data and not self.is_voter:
+        if not self.is_voter and (restore_data or self._driver.is_repairing):
             await self._driver.wait_until(lambda: self.has_applied_own_nonce)
-            await restore_data()
+            if restore_data:
+                await restore_data()
+            await self._driver.verify_repair()
         self._driver.core.may_promote = True
         self._driver.notify_change()
 
@@ -351,6 +355,7 @@ class RaftGroup(Generic[ResultT]):
     async def _run_state_machine(self) -> None:
         while True:
             await self._driver.wait_until(lambda: self.applied_index < self._driver.core.state.commit_index)
+            await self._driver.wait_until(lambda: not self._driver.has_failed_read)
             if self.applied_index < self._log.snapshot.index:
                 await self._restore_snapshot()
             else:

@@ -88,7 +88,7 @@ class Leader:
     def handle_reply(self, message: Message, reply: FollowerReply) -> None:
         peer = self._peers[message.sender]
         peer.reply_time_s = self._state.clock_s
-        peer.status = max(peer.status, message.status)
+        peer.status = Status.LEARNER if message.status is Status.LEARNER else max(peer.status, message.status)
         peer.stream.handle_reply(reply)
         if isinstance(reply, Ack):
             peer.read_sequence = max(peer.read_sequence, reply.read_sequence)

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 class Status(enum.IntEnum):
     """How far a node can be trusted. It only rises while the node keeps its nonce."""
 
+    LEARNER = -1  # Its own log is unreadable and may yet be intact, so it counts in no quorum (R22).
     BLANK = 0  # Known to have lost data.
     RECOVERING = 1  # Restarted, possibly on an old disk.
     VOTER = 2
@@ -23,15 +24,19 @@ class Membership:
 
     def has_site_quorum(self, nodes: Sequence[str], replies: Mapping[str, Status]) -> bool:
         """Return whether f+1 voters replied, or all 2f+1 `nodes` did and at most f are blank."""
-        statuses = [replies[node] for node in nodes if node in replies]
+        statuses = [replies[node] for node in nodes if _is_counted(node, replies)]
         minority = len(nodes) // 2
         if statuses.count(Status.VOTER) > minority:
             return True
         return len(statuses) == len(nodes) and statuses.count(Status.BLANK) <= minority
 
     def list_awaited_nodes(self, replies: Mapping[str, Status]) -> list[str]:
-        """Return the silent nodes of the sites that do not count, unless `replies` form a quorum."""
+        """Return the uncounted nodes of the sites that do not count, unless `replies` form a quorum."""
         if self.has_quorum(replies):
             return []
         failed_sites = [nodes for nodes in self._sites if not self.has_site_quorum(nodes, replies)]
-        return [node for nodes in failed_sites for node in nodes if node not in replies]
+        return [node for nodes in failed_sites for node in nodes if not _is_counted(node, replies)]
+
+
+def _is_counted(node: str, replies: Mapping[str, Status]) -> bool:
+    return replies.get(node, Status.LEARNER) is not Status.LEARNER

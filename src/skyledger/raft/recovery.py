@@ -1,11 +1,13 @@
 """R12.5: rebuild the log from a directory that may hold a torn write, corruption or nothing."""
 
+import errno
 import logging
 from collections.abc import Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from skyledger.raft.directory import (
+    MARKER,
     SEGMENT,
     SNAPSHOT,
     GroupDirectory,
@@ -20,7 +22,7 @@ from skyledger.raft.frames import Frame, is_final_frame, open_required_file, rea
 from skyledger.raft.log import Entry, Log, Payload, Snapshot
 from skyledger.raft.messages import LogSummary
 from skyledger.raft.quorum import Status
-from skyledger.system.disk import Disk, File
+from skyledger.system.disk import Disk, File, has_file
 
 logger = logging.getLogger(__name__)
 
@@ -31,22 +33,37 @@ class RecoveredLog:
     last_frame: Frame[LogRecord] | None = None
     snapshot: Snapshot = field(default_factory=Snapshot)
     entries: list[Entry] = field(default_factory=list)
+    corruption: str | None = None  # Why fsynced data is lost.
 
 
-def recover_log(directory: GroupDirectory) -> RecoveredLog:
-    """Return the state after the last usable frame. Make it durable, and delete everything else."""
-    directory.create_directory()
-    segments = _scan_segments(directory)
-    frames = [frame for segment in segments.values() for frame in segment]
+def scan_log(directory: GroupDirectory) -> RecoveredLog:
+    """Return the state after the last usable frame, without changing the directory."""
+    log = _scan_segments(directory)
+    frames = [frame for segment in log.segments.values() for frame in segment]
     try:
         if not frames:
             raise CorruptionError("the log has no valid frame")
         snapshot = _load_snapshot(directory, frames[-1].record.snapshot_index)
-        log = RecoveredLog(segments, frames[-1], snapshot, _replay_frames(snapshot, frames))
+        return replace(
+            log, last_frame=frames[-1], snapshot=snapshot, entries=_replay_frames(snapshot, frames)
+        )
     except CorruptionError as error:
-        logger.warning("%s: starting blank with an empty log: %s", directory.name, error)
+        return RecoveredLog(corruption=f"{log.corruption or error}; no entry is usable")
+
+
+def recover_log(directory: GroupDirectory) -> RecoveredLog:
+    """Make the result of `scan_log` durable, and delete everything else. R22: all reads succeed first."""
+    directory.create_directory()
+    log = scan_log(directory)
+    if log.corruption:
+        logger.warning("%s: starting blank: %s", directory.name, log.corruption)
         directory.set_blank()
-        log = RecoveredLog()
+    for number, frames in log.segments.items():
+        with closing(directory.disk.open_file(path := directory.get_path(SEGMENT, number))) as file:
+            if (end_offset := frames[-1].end_offset if frames else 0) < file.get_size():
+                file.truncate(end_offset)
+            with convert_sync_error(path):
+                file.sync()  # A killed process may have left its last frame in the page cache only.
     for number in directory.list_numbers(SEGMENT):
         if number not in log.segments:
             directory.remove_file(SEGMENT, number)
@@ -60,16 +77,16 @@ def recover_log(directory: GroupDirectory) -> RecoveredLog:
 def read_runtime_record(runtime_disk: Disk, name: str) -> RuntimeRecord | None:
     path = get_runtime_path(name)
     try:
-        with closing(open_required_file(runtime_disk, path)) as file:
+        with closing(runtime_disk.open_file(path)) as file:
             return read_frame(file, path, 0, RuntimeRecord).record
-    except CorruptionError:
+    except (CorruptionError, FileNotFoundError):
         return None
 
 
 def summarize_log(directory: GroupDirectory, runtime_disk: Disk | None = None) -> LogSummary:
     """Read the intact frames and snapshots, without changing the directory."""
     runtime = read_runtime_record(runtime_disk, directory.name) if runtime_disk else None  # The log may grow.
-    if directory.name not in directory.disk.list_directory(""):
+    if not directory.exists():
         return LogSummary()
     frames: list[Frame[LogRecord]] = []
     for number in directory.list_numbers(SEGMENT):
@@ -107,26 +124,32 @@ def summarize_log(directory: GroupDirectory, runtime_disk: Disk | None = None) -
     )
 
 
-def _scan_segments(directory: GroupDirectory) -> dict[int, list[Frame[LogRecord]]]:
-    """Return the frames before the first invalid one, and truncate its segment there."""
+def _scan_segments(directory: GroupDirectory) -> RecoveredLog:
+    """Return the frames before the first invalid one."""
     segments = {}
-    numbers = directory.list_numbers(SEGMENT)
+    numbers = _list_all_segments(directory)
     for number in numbers:
         path = directory.get_path(SEGMENT, number)
         with closing(directory.disk.open_file(path)) as file:
             segments[number], end_offset = _read_valid_frames(file, path)
+            # A frame is written only after its predecessor's fsync, so only the final one can be torn.
             is_intact = end_offset == file.get_size()
-            if not is_intact:
-                # A frame is written only after its predecessor's fsync, so only the final one can be torn.
-                if number != numbers[-1] or not is_final_frame(file, path, end_offset):
-                    logger.warning("%s: starting blank: corrupt frame at offset %d", path, end_offset)
-                    directory.set_blank()
-                file.truncate(end_offset)
-            with convert_sync_error(path):
-                file.sync()  # A killed process may have left its last frame in the page cache only.
-        if not is_intact:
-            break
-    return segments
+            if not (is_intact or (number == numbers[-1] and is_final_frame(file, path, end_offset))):
+                return RecoveredLog(segments, corruption=f"{path}: corrupt frame at offset {end_offset}")
+    return RecoveredLog(segments)
+
+
+def _list_all_segments(directory: GroupDirectory) -> list[int]:
+    """R22: a listing that omits files without an error must not look like their loss."""
+    disk, numbers = directory.disk, directory.list_numbers(SEGMENT)
+    neighbours = {number + step for number in numbers for step in (-1, 1) if number + step >= 0} or {0}
+    paths = [directory.get_path(SEGMENT, number) for number in sorted(neighbours.difference(numbers))]
+    if not numbers and MARKER not in disk.list_directory(directory.name):
+        paths.append(f"{directory.name}/{MARKER}")
+    for path in paths:
+        if has_file(disk, path):
+            raise OSError(errno.EIO, "the directory's listing omits a file", path)
+    return numbers
 
 
 def _read_valid_frames(file: File, path: str) -> tuple[list[Frame[LogRecord]], int]:

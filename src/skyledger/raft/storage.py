@@ -1,7 +1,8 @@
 """Stores a core's writes in append-only segments. Every call blocks, and may come from any thread."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from typing import NamedTuple, cast
 
@@ -21,6 +22,12 @@ from skyledger.raft.log import Payload, Snapshot, StoredPayloads
 from skyledger.raft.nonces import build_nonce, get_incarnation
 from skyledger.raft.quorum import Status
 from skyledger.raft.recovery import read_runtime_record, recover_log
+from skyledger.raft.repair import (
+    can_recover_log,
+    create_repair_directory,
+    finish_repair,
+    get_repair_directory,
+)
 from skyledger.raft.state import HardState, RecoveredState, Write
 from skyledger.system.disk import Disk
 from skyledger.system.errors import InputError
@@ -45,10 +52,20 @@ class Segment(NamedTuple):
     max_index: int  # The highest entry index in any of its frames.
 
 
+class FileRange(NamedTuple):
+    """The frames of one file that start at `offset` or later, and before `end_offset`."""
+
+    kind: str
+    number: int
+    offset: int
+    end_offset: int
+
+
 class LogStorage:
     def __init__(self, disk: Disk, runtime_disk: Disk, name: str, segment_bytes: int) -> None:
         self.min_incarnation = 0  # `recover_state` raises a used directory's incarnation to this.
-        self._directory = GroupDirectory(disk, name)
+        self._own_directory = GroupDirectory(disk, name)
+        self._directory = self._own_directory  # A learner writes to another.
         self._runtime_disk = runtime_disk
         self._runtime_path = get_runtime_path(name)
         self._segment_bytes = segment_bytes
@@ -63,16 +80,20 @@ class LogStorage:
         self._last_write: Write | None = None
         self._runtime_record: RuntimeRecord | None = None
         self._last_stored: StoredPayloads = []
-        self._scrub_pass = self._verify_frames()
+        self._unscrubbed_ranges: deque[FileRange] = deque()  # Of the current pass.
 
     def recover_state(self, new_nonce: int) -> RecoveredState:
         """Read the directory. The node takes `new_nonce` unless the restart is warm."""
         with self._lock:
             self._check_open()
+            finish_repair(self._directory)
             log = recover_log(self._directory)
             self._is_blank = self._directory.is_blank()
             if log.last_frame is None:
                 return RecoveredState(new_nonce)
+            runtime = (
+                self._read_runtime_record()
+            )  # The last call that can fail, so a failure changes no field.
             for number, frames in log.segments.items():
                 self._segment_number, self._segment_offset = number, 0
                 for frame in frames:
@@ -84,7 +105,6 @@ class LogStorage:
             if last_nonce and not is_successor:
                 new_nonce = build_nonce(get_incarnation(last_nonce), new_nonce)
             nonce, status = new_nonce, Status.BLANK if self._is_blank else Status.RECOVERING
-            runtime = self._read_runtime_record()
             if runtime is not None and not is_successor and self._is_disk_current(runtime, log.last_frame):
                 nonce, status = runtime.nonce, runtime.status
             last = log.last_frame.record
@@ -92,8 +112,18 @@ class LogStorage:
                 nonce, status, last.hard_state, last.commit_index, log.snapshot, log.entries
             )
 
+    def start_repair(self, new_nonce: int) -> RecoveredState:
+        """R22: call it if `recover_state` keeps failing. It keeps the own log and the runtime file."""
+        with self._lock:
+            self._check_open()
+            self._directory, self._is_blank = create_repair_directory(self._own_directory), True
+            return RecoveredState(new_nonce, Status.LEARNER)
+
+    def can_recover_own_log(self) -> bool:
+        return can_recover_log(self._own_directory)
+
     def store_write(self, write: Write) -> StoredPayloads:
-        """Make `write` durable. After a full-disk `OSError`, call again with the same `write`."""
+        """Make `write` durable. After an `OSError`, call again with the same `write`."""
         with self._lock:
             self._check_open()
             if write is not self._last_write:
@@ -102,7 +132,8 @@ class LogStorage:
             if self._is_blank and write.status is Status.VOTER:
                 self._directory.clear_blank()
                 self._is_blank = False
-            self._write_runtime_record(RuntimeRecord(write.nonce, write.status, self._frame_checksum))
+            if write.status is not Status.LEARNER:
+                self._write_runtime_record(RuntimeRecord(write.nonce, write.status, self._frame_checksum))
             self._remove_compacted_files(write.update.snapshot.index)
             return self._last_stored
 
@@ -110,23 +141,30 @@ class LogStorage:
         """Verify the next stored frames, or raise `CorruptionError`. Return whether a pass has finished.
 
         Reads do not hold the lock, which would delay commits. Only one call may be in progress.
+        After an `OSError`, the next call resumes at the same frame.
         """
+        self._unscrubbed_ranges = self._unscrubbed_ranges or self._list_ranges()
         remaining_bytes = SCRUB_BATCH_BYTES
-        for frame_bytes in self._scrub_pass:
-            remaining_bytes -= max(frame_bytes, SCRUB_MIN_FRAME_BYTES)
+        while self._unscrubbed_ranges:
+            if frame_bytes := self._verify_next_frame(self._unscrubbed_ranges):
+                remaining_bytes -= max(frame_bytes, SCRUB_MIN_FRAME_BYTES)
             if remaining_bytes <= 0:
                 return False
-        self._scrub_pass = self._verify_frames()
         self._restore_runtime_record()
         return True
+
+    def verify_log(self) -> None:
+        """Read every stored frame, or raise `CorruptionError`."""
+        ranges = self._list_ranges()
+        while ranges:
+            self._verify_next_frame(ranges)
 
     def discard_nonce(self) -> None:
         """Make the next `recover_state` a cold start."""
         self._runtime_disk.remove_file(self._runtime_path)
 
     def read_blank_flag(self) -> bool:
-        directory = self._directory
-        return directory.name not in directory.disk.list_directory("") or directory.is_blank()
+        return self._own_directory.is_blank() and get_repair_directory(self._own_directory).is_blank()
 
     def set_blank(self) -> None:
         """Durably record that this node has lost data. Call it after `close`."""
@@ -143,30 +181,31 @@ class LogStorage:
         if self._is_closed:
             raise ValueError(f"the storage of Raft group {self._directory.name!r} is closed")
 
-    def _verify_frames(self) -> Iterator[int]:
-        """Yield the size of each frame after verifying it. Writes and compactions run meanwhile."""
+    def _list_ranges(self) -> deque[FileRange]:
         with self._lock:
-            snapshot_index, segments = self._snapshot_index, dict(self._segments)
-        if snapshot_index:
-            yield from self._verify_file(SNAPSHOT, snapshot_index, 1, SnapshotRecord)
-        for number, segment in segments.items():
-            yield from self._verify_file(SEGMENT, number, segment.size, LogRecord)
+            ranges = deque(
+                FileRange(SEGMENT, number, 0, item.size) for number, item in self._segments.items()
+            )
+            if self._snapshot_index:
+                ranges.appendleft(FileRange(SNAPSHOT, self._snapshot_index, 0, 1))
+            return ranges
 
-    def _verify_file(
-        self, kind: str, number: int, end_offset: int, record_type: type[RecordT]
-    ) -> Iterator[int]:
-        """Verify the frames that start before `end_offset`, unless a compaction removes the file."""
-        path, offset = self._directory.get_path(kind, number), 0
+    def _verify_next_frame(self, ranges: deque[FileRange]) -> int:
+        """Advance `ranges`, and return the bytes verified. Writes and compactions run meanwhile."""
+        kind, number, offset, end_offset = ranges[0]
+        path = self._directory.get_path(kind, number)
         try:
-            while offset < end_offset:
+            if offset < end_offset:
                 with closing(open_required_file(self._directory.disk, path)) as file:
-                    frame_bytes = read_frame(file, path, offset, record_type).end_offset - offset
-                offset += frame_bytes
-                yield frame_bytes
-        except CorruptionError:
+                    frame = read_frame(file, path, offset, LogRecord if kind == SEGMENT else SnapshotRecord)
+                ranges[0] = FileRange(kind, number, frame.end_offset, end_offset)
+                return frame.end_offset - offset
+        except (CorruptionError, OSError):
             with self._lock:
                 if number in (self._segments if kind == SEGMENT else [self._snapshot_index]):
                     raise
+        ranges.popleft()
+        return 0
 
     def _is_disk_current(self, runtime: RuntimeRecord, last_frame: Frame[LogRecord]) -> bool:
         """R12.7. A process killed during a write leaves one further frame, which no reply relied on."""
@@ -177,7 +216,7 @@ class LogStorage:
         )
 
     def _read_runtime_record(self) -> RuntimeRecord | None:
-        return read_runtime_record(self._runtime_disk, self._directory.name)
+        return read_runtime_record(self._runtime_disk, self._own_directory.name)
 
     def _write_runtime_record(self, record: RuntimeRecord) -> None:
         """The directory may be deleted at any time. That is safe: without a record, the restart is cold."""
@@ -186,7 +225,7 @@ class LogStorage:
             try:
                 file = self._runtime_disk.open_file(self._runtime_path, create=True)
             except FileNotFoundError:
-                self._runtime_disk.make_directory(self._directory.name)
+                self._runtime_disk.make_directory(self._own_directory.name)
                 file = self._runtime_disk.open_file(self._runtime_path, create=True)
             with closing(file):
                 write_frame(file, self._runtime_path, 0, record)

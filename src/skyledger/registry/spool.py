@@ -1,12 +1,11 @@
 """Holds the rows of large completions, which workers write to a majority of the nodes themselves (P1).
 
 The completion's log entry names the holders. A holder restores its files from the others before it
-votes with a new nonce, and whenever it finds one missing or corrupt. While a holder is down, the other
-nodes copy its files too, if they have space.
+votes with a new nonce, and whenever it finds one missing, corrupt or unreadable. While a holder is down,
+the other nodes copy its files too, if they have space.
 """
 
 import asyncio
-import errno
 import itertools
 import logging
 from collections.abc import Callable, Iterator
@@ -27,7 +26,8 @@ from skyledger.registry.spool_files import SpoolDirectory, format_path
 from skyledger.registry.validation import validate_outcome
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_pair, gather_results, process_items
-from skyledger.system.disk import Buffer
+from skyledger.system.disk import Buffer, is_out_of_descriptors
+from skyledger.system.disk_retry import DiskRetrier
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +38,6 @@ SWEEP_INTERVAL_S = 5.0
 SCRUB_BYTES_PER_S = 16 << 20
 HOLDER_TIMEOUT_S = 10.0  # A holder that returns within this time costs no extra copies.
 RESERVED_BYTES = 10**9  # Extra copies leave this much free for the logs and for new reports.
-UNREADABLE_TIMEOUT_S = 600.0  # A file whose reads have failed with EIO for this long counts as lost.
 
 ResultT = TypeVar("ResultT")
 
@@ -62,12 +61,13 @@ class RowSpool:
         self._reported_files: set[SpoolFile] = set()  # This process may have issued receipts for them.
         self._evicted_files: set[SpoolFile] = set()  # Their removal is in progress.
         self._is_loaded = asyncio.Event()
-        self._damaged_since: dict[SpoolFile, float] = {}  # Those of `_files` whose last read failed.
+        self._damaged_files: set[SpoolFile] = set()  # Those of `_files` whose last read failed.
         self._restore_errors: dict[SpoolFile, str] = {}
         self._is_sweep_restoring = False
         self._down_since: dict[str, float] = {}  # By holder.
         self._silent_peers: set[str] = set()  # Reads try them last, or each would wait for a timeout.
         self._disk_calls = asyncio.Semaphore(MAX_DISK_CALLS)
+        self._retrier = DiskRetrier("the spool")
         self._write_numbers = itertools.count()
         network.register_handler(SPOOL_ROWS, self._spool_rows)
         network.register_handler(READ_SPOOL, lambda _caller, file: self._read_local_copy(file))
@@ -75,9 +75,14 @@ class RowSpool:
     async def recover_files(self) -> None:
         """Call before the group runs, so that a node that has lost a file starts with a new nonce."""
         self._files = dict.fromkeys(
-            await asyncio.to_thread(self._directory.recover_files, self._group.discard_nonce)
+            await self._retrier.run_call(partial(self._directory.recover_files, self._group.discard_nonce))
         )
         self._is_loaded.set()
+
+    @property
+    def pause_cause(self) -> str | None:
+        """Why `recover_files` has not returned."""
+        return self._retrier.failure
 
     def describe_restore_failure(self) -> str | None:
         if error := next(reversed(self._restore_errors.values()), None):
@@ -134,9 +139,7 @@ class RowSpool:
             self._extra_files.intersection_update(self._files)
             with suppress(OSError):  # The disk monitor reports a failed disk.
                 await self._evict_extra_files()
-            self._damaged_since = {
-                file: at for file, at in self._damaged_since.items() if file in self._files
-            }
+            self._damaged_files.intersection_update(self._files)
             if self._files:
                 await asyncio.to_thread(self._directory.restore_markers, list(self._files))
             if self._group.is_voter:
@@ -198,7 +201,7 @@ class RowSpool:
         return campaign.is_abandoned or (record.epoch, record.seal is not None) > (file.epoch, False)
 
     def _is_intact(self, file: SpoolFile) -> bool:
-        return file in self._files and file not in self._damaged_since
+        return file in self._files and file not in self._damaged_files
 
     def _iterate_rows(self) -> Iterator[tuple[str, int, SpooledRows]]:
         for name, campaign in self._machine.campaigns.items():
@@ -263,15 +266,15 @@ class RowSpool:
         raise RpcError(ErrorCode.DATA_LOSS if is_lost else ErrorCode.UNAVAILABLE, "; ".join(map(str, errors)))
 
     async def _read_local_copy(self, file: SpoolFile) -> memoryview:
-        """A damaged file stays in `_files` and is read again, because the fault may be transient."""
+        """A damaged file stays in `_files` and is read again, and no I/O error proves its loss (R22)."""
         await self._is_loaded.wait()
         if file in self._files:
             result = await self._call_disk(partial(self._read_file, file))
             if isinstance(result, bytes):
-                self._damaged_since.pop(file, None)
+                self._damaged_files.discard(file)
                 return memoryview(result)
-            damaged_since = self._damaged_since.setdefault(file, get_time())
-            if result and get_time() - damaged_since < UNREADABLE_TIMEOUT_S:
+            self._damaged_files.add(file)
+            if result:
                 raise RpcError(
                     ErrorCode.UNAVAILABLE, f"{self._node} cannot read {format_path(file)}: {result}"
                 )
@@ -280,7 +283,7 @@ class RowSpool:
     async def _store_file(self, file: SpoolFile, rows: Buffer) -> None:
         await self._call_disk(partial(self._directory.write_file, file, rows, next(self._write_numbers)))
         self._files[file] = None
-        self._damaged_since.pop(file, None)
+        self._damaged_files.discard(file)
 
     async def _call_disk(self, function: Callable[[], ResultT]) -> ResultT:
         if failure := self._group.disk_failure:
@@ -292,10 +295,10 @@ class RowSpool:
             raise RpcError(ErrorCode.UNAVAILABLE, f"the spool of {self._node} failed: {error}") from error
 
     def _read_file(self, file: SpoolFile) -> bytes | OSError | None:
-        """Return the error if it is EIO, and None if the file is missing or corrupt."""
+        """Return the error if the file is unreadable, and None if the file is missing or corrupt."""
         try:
             return self._directory.read_file(file)
         except OSError as error:
-            if error.errno != errno.EIO:
+            if is_out_of_descriptors(error):
                 raise
             return error

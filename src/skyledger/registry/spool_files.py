@@ -13,7 +13,7 @@ from contextlib import closing, suppress
 from xxhash import xxh3_128_hexdigest as compute_digest
 
 from skyledger.protocol.spool import SpoolFile
-from skyledger.system.disk import Buffer, Disk
+from skyledger.system.disk import Buffer, Disk, open_existing_file, read_range
 
 logger = logging.getLogger(__name__)
 
@@ -30,19 +30,20 @@ class SpoolDirectory:
         self._has_directory = False
 
     def recover_files(self, discard_nonce: Callable[[], None]) -> list[SpoolFile]:
-        """Return the stored files. Call `discard_nonce` if a marked one is not intact."""
+        """Return the stored files. Call `discard_nonce` if a marked one is missing or corrupt."""
         if DIRECTORY in self._disk.list_directory(""):
             self._disk.sync_directory(DIRECTORY)  # The previous process may have been killed after a rename.
             for name in self._disk.list_directory(DIRECTORY):
                 if name.startswith(TEMPORARY_PREFIX):
                     self._disk.remove_file(f"{DIRECTORY}/{name}")
-        if lost_files := [file for file in _list_files(self._runtime_disk) if not self._is_intact(file)]:
+        marked_files = _list_files(self._runtime_disk)
+        if lost_files := list(filter(self._is_lost, marked_files)):
             logger.warning("%d spool files are missing or damaged; restoring before voting", len(lost_files))
             discard_nonce()
             for file in lost_files:
                 self._runtime_disk.remove_file(format_path(file))
         self.restore_markers(files := _list_files(self._disk))
-        return files
+        return files + sorted(set(marked_files).difference(files, lost_files), key=format_path)
 
     def restore_markers(self, files: Iterable[SpoolFile]) -> None:
         """The runtime directory may be deleted at any time. The log's writes report one that fails."""
@@ -54,11 +55,10 @@ class SpoolDirectory:
 
     def read_file(self, file: SpoolFile) -> bytes | None:
         """Return None if the file is missing or corrupt."""
-        try:
-            with closing(self._disk.open_file(format_path(file))) as handle:
-                rows = handle.read(0, handle.get_size())
-        except FileNotFoundError:
+        if (handle := open_existing_file(self._disk, format_path(file))) is None:
             return None
+        with closing(handle):
+            rows = read_range(handle, 0, handle.get_size())
         return rows if compute_digest(rows) == file.digest else None
 
     def write_file(self, file: SpoolFile, rows: Buffer, write_number: int) -> None:
@@ -91,9 +91,10 @@ class SpoolDirectory:
             except OSError as error:
                 logger.warning("cannot remove %s until the next restart: %s", path, error)
 
-    def _is_intact(self, file: SpoolFile) -> bool:
+    def _is_lost(self, file: SpoolFile) -> bool:
+        """R22: an unreadable file is not. The scrub finds it, as on a running node."""
         with suppress(OSError):
-            return self.read_file(file) is not None
+            return self.read_file(file) is None
         return False
 
     def _create_marker(self, file: SpoolFile) -> None:

@@ -8,6 +8,7 @@ import ctypes
 import errno
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -62,7 +63,7 @@ class Disk(Protocol):
         """Make every file and directory durable, in a time that depends only on the unwritten data."""
 
     def rename_file(self, source: str, target: str) -> None:
-        """Replace `target` atomically."""
+        """Replace `target` atomically. `source` may be a directory if `target` does not exist."""
 
     def remove_file(self, path: str) -> None:
         """Remove `path` if it exists."""
@@ -75,6 +76,38 @@ class Disk(Protocol):
 
     def get_device_id(self) -> int:
         """On one host, disks with equal ids share their free space."""
+
+
+def read_range(file: File, offset: int, size: int) -> bytes:
+    """Like `File.read`, but a read that ends before the file does is an `OSError`, not corruption (R22)."""
+    data = file.read(offset, size)
+    if len(data) < size and len(data) < (stored_size := min(size, file.get_size() - offset)):
+        data = file.read(offset, size)  # The file may have grown since the first read.
+        if len(data) < stored_size:
+            raise OSError(errno.EIO, f"a read at offset {offset} returned {len(data)} of {stored_size} bytes")
+    return data
+
+
+def has_file(disk: Disk, path: str) -> bool:
+    """R22: return False only if both a listing and a lookup confirm the absence of `path`."""
+    directory, _, name = path.rpartition("/")
+    with suppress(FileNotFoundError):
+        if name in disk.list_directory(directory):
+            return True
+    with suppress(FileNotFoundError):
+        disk.open_file(path).close()
+        return True
+    return False
+
+
+def open_existing_file(disk: Disk, path: str) -> File | None:
+    """Return None if the absence of `path` is confirmed."""
+    try:
+        return disk.open_file(path)
+    except FileNotFoundError:
+        if has_file(disk, path):
+            raise
+        return None
 
 
 class LocalFile:

@@ -105,7 +105,10 @@ class NodeHealthMonitor:
                     ProblemKind.DISK, f"registry node {node} stores nothing, because {failure}", remedy
                 )
             if failure := status.restore_failure:
-                remedy = "free space on its disk, or start the other holders and check their disks"
+                remedy = (
+                    "free space on its disk, or start the other holders and check their disks; if no copy of "
+                    "a file will be readable again, delete its copies, and its block runs again"
+                )
                 yield Problem(ProblemKind.DISK, f"registry node {node} {failure}", remedy)
         # Workers connect only to stores and front ends.
         relayed_causes = (
