@@ -83,7 +83,7 @@ def test_memory_limits_the_children_of_a_function_that_cannot_share_one(
     install_function, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(runner, "CHILD_MEMORY_MIB", 500)
-    body = "pathlib.Path('tmp').touch(); (DIRECTORY / f'{os.getpid()}.pid').touch()"
+    body = "pathlib.Path('tmp').touch(); (DIRECTORY / f'{os.getpgrp()}.pid').touch()"
     run_jobs(site := install_function(body, "async def"), 20, slot_count=20)
     assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == 1 + 2
 
@@ -117,14 +117,16 @@ def test_job_leaves_no_process(install_function, tmp_path, definition):
 def test_child_is_reused_unless_a_job_leaves_work_running(
     install_function, tmp_path, statement, process_count
 ):
-    body = f"(DIRECTORY / f'{{os.getpid()}}.pid').touch(); {statement}"
+    body = f"(DIRECTORY / f'{{os.getppid()}}.pid').touch(); {statement}"
     run_jobs(install_function(body, "async def", "import threading"), 3, slot_count=1)
     assert len(list(tmp_path.glob("*.pid"))) == process_count
 
 
 @pytest.mark.slow
 def test_child_of_an_async_patch_function_is_reused(install_function, tmp_path):
-    site = install_function("(DIRECTORY / f'{os.getpid()}.pid').touch()", "async def", stage="patch")
+    site = install_function(
+        "(DIRECTORY / f'{os.getppid()}.pid').touch()", "async def", "import pandas", "patch"
+    )
     run_jobs(site, 3, PATCH_BLOCK, slot_count=1)
     assert len(list(tmp_path.glob("*.pid"))) == 1
 
@@ -304,7 +306,7 @@ def test_children_share_a_library_unless_it_has_state(
     source = f"import os, random, numpy.random\nIMPORTER_PID, STATE = os.getpid(), {state}"
     (library_directory / "optics.py").write_text(source)
     monkeypatch.syspath_prepend(library_directory)
-    body = f"assert (optics.IMPORTER_PID != os.getpid()) == {is_shared}"
+    body = f"assert (optics.IMPORTER_PID != os.getpgrp()) == {is_shared}"
     assert_jobs_succeed(install_function(body, imports="import optics"), 2)
 
 
@@ -333,7 +335,7 @@ def test_library_is_imported_after_the_statement_that_configures_it(
     (tmp_path / "sensor_settings.py").write_text("import os\nresult = os.environ.update(GAIN='2')")
     (package / "model.py").write_text("import os, sensor\nGAIN = os.environ.pop('GAIN', sensor.GAIN)")
     monkeypatch.syspath_prepend(package.parent)
-    body = "assert sensor.model.GAIN == '2' and sensor.IMPORTER_PID != os.getpid()"
+    body = "assert sensor.model.GAIN == '2' and sensor.IMPORTER_PID != os.getpgrp()"
     assert_jobs_succeed(install_function(body, imports=f"import sensor\n{statement}\nimport sensor.model"), 1)
 
 

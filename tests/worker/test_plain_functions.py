@@ -16,6 +16,7 @@ import ctypes, os, random, sys, time
 import numpy as np
 
 RECORDS_PATH = os.path.dirname(__file__) + "/records"
+SUPERVISOR_PID = os.getppid()
 generator, leaked = np.random.default_rng(), []
 
 def record(*values):
@@ -110,6 +111,6 @@ def test_running_job_finishes_when_every_process_gets_sigterm(install_statement)
             Path("records").write_text("\n\n")
             await worker
 
-    site = install_statement("record(os.getppid()); wait_for_records(2)")
+    site = install_statement("record(os.getppid(), SUPERVISOR_PID); wait_for_records(2)")
     uvloop.run(drain_worker())
     assert site.list_done_jobs() == [0] and not site.failures

@@ -85,7 +85,10 @@ def test_output_that_max_file_bytes_truncated_fails_the_attempt(install_function
 @pytest.mark.parametrize(
     ("body", "keys"),
     [
-        ("os.system(f'kill {os.getppid()}; sleep 0.5; kill $$')", {}),
+        (
+            "os.system(f'kill {SUPERVISOR_PID}; sleep 0.5; kill $$')",
+            {"header": "SUPERVISOR_PID = os.getppid()"},
+        ),
         ("pass", build_command_keys("trap : TERM; kill $PPID $$; sh -c 'kill $$' || true")),
     ],
 )
@@ -145,7 +148,12 @@ def test_function_whose_script_signals_a_separate_process_group_succeeds(
 
 @pytest.mark.slow
 def test_signalled_function_without_subprocesses_finishes(install_function):
-    assert_jobs_succeed(install_function("os.kill(os.getppid(), 15); os.kill(os.getpid(), 15)"), 1)
+    assert_jobs_succeed(
+        install_function(
+            "os.kill(SUPERVISOR_PID, 15); os.kill(os.getpid(), 15)", header="SUPERVISOR_PID = os.getppid()"
+        ),
+        1,
+    )
 
 
 @pytest.mark.slow

@@ -227,7 +227,8 @@ class SlotPool:
         slot_count = self._context.count_concurrent_jobs(group.lease.grant.resources)
         if config.is_batch:
             return max(1, group.initial_job_count // slot_count)
-        if config.command or config.timeout_s or not job_seconds:
+        shares_process = config.shares_module_state or config.in_worker or group.is_cooperative
+        if config.command or config.timeout_s or not job_seconds or not shares_process:
             return 1
         # Further jobs would wait inside the call, where a drain cannot give them back.
         return max(1, min(len(group.indexes) // slot_count, int(TIME_SLICE_S / job_seconds)))

@@ -25,8 +25,7 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, Pro
 from skyledger.worker.processes import fork_server, supervisor
 from skyledger.worker.processes.environment import build_job_environment
 from skyledger.worker.processes.logs import LogCapture
-from skyledger.worker.processes.module_state import list_own_packages
-from skyledger.worker.processes.preloading import Preload
+from skyledger.worker.processes.preloading import Preload, list_own_packages
 from skyledger.worker.processes.supervisor import Exit, Launch
 
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.

@@ -8,6 +8,7 @@ any message makes the worker end the child.
 
 import asyncio
 import contextlib
+import importlib
 import os
 import pdb
 import signal
@@ -16,6 +17,7 @@ import threading
 import time
 import traceback
 from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,8 +36,9 @@ from skyledger.worker.calls import StageJobs
 from skyledger.worker.failures import InfrastructureError, ProcessError
 from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
+from skyledger.worker.processes.import_state import ImportState
+from skyledger.worker.processes.job_forks import JobForker
 from skyledger.worker.processes.memory import PeakMeter
-from skyledger.worker.processes.module_state import ModuleState, flush_files
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
 from skyledger.worker.processes.workspace import (
     SIGNALLED_FUNCTION_MESSAGE,
@@ -57,7 +60,9 @@ class Setup(NamedTuple):
     uses_debugger: bool = False
     is_inspection: bool = False  # Whether the process only imports the function.
     coverage: StageCoverage | None = None
-    own_packages: frozenset[str] | None = None  # None allows jobs to share the state of these modules.
+    isolates_calls: bool = False  # Whether each call starts from the state after the import.
+    # pyarrow imports pandas, if it is installed, when it first converts a list. Each fork would repeat that.
+    imports_pandas: bool = False
 
 
 class Request(NamedTuple):
@@ -69,14 +74,15 @@ class ReplyBatch(NamedTuple):
     replies: list[Reply]
     resident_bytes: int  # The process's memory before the call, if it is not shared.
     is_reusable: bool  # Whether the process may get another call.
-    state_change: str  # The cause, if the state of the pipeline's modules prevents that.
+    import_cause: str = ""  # Why the next job needs a new import, if a fork could not isolate it.
+    has_imported_pandas: bool = False  # Whether a fork did.
 
 
 def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
     workspace.watch_termination_signal()
-    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    os.register_at_fork(after_in_child=_reset_termination_signal)
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
     setup: Setup = channel.read_message()
@@ -85,7 +91,7 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     if setup.stage_name == "patch":
         install_row_digests()
     settings = read_process_settings()
-    module_state = None if setup.own_packages is None else ModuleState(setup.own_packages)
+    import_state = ImportState()
     try:
         stage = load_function(setup.stage_name, setup.config)
     except InputError as error:
@@ -94,12 +100,19 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
         channel.send_message(error)
         return
     has_side_effects = read_process_settings() != settings
+    if setup.imports_pandas:
+        importlib.import_module("pandas")
     workspace.start_calls()
     has_side_effects |= not workspace.is_reusable
-    server = _Server(channel, stage, workspace, module_state, setup)
+    server = _Server(channel, stage, workspace, import_state, setup)
     channel.send_message(replace(stage, function=None, has_import_side_effects=has_side_effects))
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
+
+
+def _reset_termination_signal() -> None:
+    if not JobForker.is_forking:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
 
 def _forbid_uncovered_code(stage_name: str, coverage: StageCoverage, channel: BlockingChannel) -> None:
@@ -135,15 +148,20 @@ class _Server(JobHooks):
         channel: BlockingChannel,
         stage: FunctionStage,
         workspace: Workspace,
-        module_state: ModuleState | None,
+        import_state: ImportState,
         setup: Setup,
     ) -> None:
         self._channel = channel
         self._stage = stage
         self._workspace = workspace
-        self._module_state = module_state
-        self._state_change = module_state.record_baseline() if module_state else ""
-        self._is_state_unchecked = False  # Whether a job has run since the last comparison.
+        self._import_state = import_state
+        self._isolates_calls = setup.isolates_calls
+        self._import_cause = ""
+        if setup.isolates_calls:
+            problem = import_state.find_fork_problem() if workspace.is_reusable else "a file or a process"
+            self._import_cause = problem and f"the import leaves {problem}"
+        self._forker = JobForker() if setup.isolates_calls and not self._import_cause else None
+        self._had_pandas = "pandas" in sys.modules
         self._is_shared = setup.is_shared
         self._uses_debugger = setup.uses_debugger
         self._pid = os.getpid()
@@ -151,12 +169,38 @@ class _Server(JobHooks):
         self._batcher = ReplyBatcher(self._send_replies)
 
     def run(self) -> None:
-        if self._stage.style is not CallStyle.SYNC:
+        if self._stage.style is not CallStyle.SYNC and not self._forker:
             uvloop.run(self._serve_concurrent_calls())
         while True:
-            for request in self._channel.read_message():
-                with contextlib.suppress(StopIteration):  # The function may start its own event loop.
-                    self._run_call(*request).send(None)
+            self._serve_requests(self._channel.read_message())
+
+    def _serve_requests(self, requests: list[Request]) -> None:
+        for call_id, batch in requests:
+            if batch is None:  # The worker is about to end this process.
+                continue
+            if self._forker:
+                self._forker.run_job(partial(self._run_forked_call, call_id, batch))
+            else:
+                self._run_blocking_call(call_id, batch)
+
+    def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+        with contextlib.suppress(StopIteration):  # The function may start its own event loop.
+            self._run_call(call_id, batch).send(None)
+
+    def _run_forked_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+        async def run_async_call(forker: JobForker) -> None:
+            self._tasks[call_id] = task = asyncio.create_task(self._run_call(call_id, batch))
+            await task
+            forker.exit_job()  # Closing the event loop would wait for the job's other tasks and threads.
+
+        forker, self._pid = self._forker, os.getpid()
+        assert forker is not None
+        self._workspace.start_fork()
+        self._import_state.prepare_job()
+        if self._stage.style is not CallStyle.SYNC:
+            uvloop.run(run_async_call(forker))
+        self._run_blocking_call(call_id, batch)
+        forker.exit_job()
 
     async def _serve_concurrent_calls(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -214,7 +258,6 @@ class _Server(JobHooks):
 
     def check_outcome(self) -> None:
         self._exit_if_forked()
-        self._is_state_unchecked = True
         self._workspace.check_faults()
 
     def _exit_if_forked(self) -> None:
@@ -227,12 +270,7 @@ class _Server(JobHooks):
             return True
         if self._tasks and len(asyncio.all_tasks()) > len(self._tasks) + 1:  # The job left a task running.
             self._workspace.is_reusable = False
-        if not self._workspace.clean_directory():
-            return False
-        if self._module_state and self._is_state_unchecked and not self._state_change:
-            self._state_change = self._module_state.find_change()
-        self._is_state_unchecked = False
-        return not self._state_change
+        return self._workspace.clean_directory() and not self._isolates_calls
 
     async def _watch_workspace(self) -> None:
         while self._is_shared:
@@ -245,10 +283,15 @@ class _Server(JobHooks):
 
     def _send_replies(self, replies: list[Reply], resident_bytes: int = 0) -> None:
         self._check_shared_workspace()
-        is_reusable = self._workspace.is_reusable and not self._state_change
-        if not is_reusable and not self._is_shared:
-            flush_files()
+        cause = self._import_cause
+        if self._forker and self._import_state.has_used_generator():
+            cause = "a job drew from a random generator that the import has created or seeded"
+        has_imported_pandas = bool(self._forker) and not self._had_pandas and "pandas" in sys.modules
+        is_reusable = self._workspace.is_reusable and not cause and not has_imported_pandas
+        if self._isolates_calls or not (is_reusable or self._is_shared):
+            self._import_state.flush_files()
         if self._workspace.is_signal_suspected:
             self._channel.send_message(SignalledFunctionError(SIGNALLED_FUNCTION_MESSAGE))
         else:
-            self._channel.send_message(ReplyBatch(replies, resident_bytes, is_reusable, self._state_change))
+            batch = ReplyBatch(replies, resident_bytes, is_reusable, cause, has_imported_pandas)
+            self._channel.send_message(batch)

@@ -20,7 +20,6 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, Pro
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
-from skyledger.worker.processes.module_state import list_own_packages
 from skyledger.worker.processes.output_memory import check_output_size
 from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.space import SpaceMonitor
@@ -46,7 +45,9 @@ class ProcessContext(NamedTuple):
     keeps_logs: bool  # Whether the results of a successful command have its log.
     is_draining: asyncio.Event
     space_monitor: SpaceMonitor
-    stateful_stages: set[tuple[str, str]]  # By pipeline version and stage name. Their jobs change a module.
+    # By pipeline version and stage name: the stages that a fork cannot isolate, and those that use pandas.
+    reimported_stages: set[tuple[str, str]]
+    pandas_stages: set[tuple[str, str]]
 
 
 class ProcessKey(NamedTuple):
@@ -129,8 +130,8 @@ class FunctionProcess:
     async def _run_child(self, stack: contextlib.AsyncExitStack) -> None:
         channel, child_channel = map(stack.enter_context, socket.socketpair())
         resources, name = self.key.resources, str(self._config.function or self._config.batch_function)
-        is_stateful = self._stage_id in self._context.stateful_stages
-        has_siblings = (self._context.slot_count > 1 or is_stateful) and not self.key.is_shared
+        is_reimported = self._stage_id in self._context.reimported_stages
+        has_siblings = (self._context.slot_count > 1 or is_reimported) and not self.key.is_shared
         program = FunctionProgram(self.key.pipeline, self.key.stage_name, has_siblings, child_channel)
         child = await stack.enter_async_context(
             self._context.fork_server.open_child(name, resources, program)
@@ -153,7 +154,8 @@ class FunctionProcess:
                 stage = pipeline.stages[name]
                 assert isinstance(stage, FunctionStage)
                 if not (config.shares_module_state or is_shared or stage.can_run_in_worker):
-                    setup = setup._replace(own_packages=list_own_packages(pipeline.spec, name))
+                    imports_pandas = self._stage_id in self._context.pandas_stages
+                    setup = setup._replace(isolates_calls=True, imports_pandas=imports_pandas)
                 await channel.send_message(setup)
                 await channel.wait_for_message()
                 if isinstance(reply := await channel.read_message(), ProcessError):
@@ -184,8 +186,10 @@ class FunctionProcess:
             if isinstance(batch := await channel.read_message(), SharedWorkspaceError | ProcessError):
                 raise batch
             sys.stderr.write(log := child.log.take_text())
-            if batch.state_change:
-                self._record_state_change(batch.state_change)
+            if batch.import_cause:
+                self._record_import_cause(batch.import_cause)
+            if batch.has_imported_pandas:
+                self._context.pandas_stages.add(self._stage_id)
             for reply in batch.replies:
                 if call := self._calls.get(reply.call_id):
                     await self._accept_reply(call, reply, batch, log)
@@ -209,11 +213,12 @@ class FunctionProcess:
             reply.results.log = log if reply.results.failures else ""
             call.on_results(reply.results)
 
-    def _record_state_change(self, cause: str) -> None:
-        if self._stage_id not in self._context.stateful_stages:
-            self._context.stateful_stages.add(self._stage_id)
+    def _record_import_cause(self, cause: str) -> None:
+        if self._stage_id not in self._context.reimported_stages:
+            self._context.reimported_stages.add(self._stage_id)
             logger.warning(
-                "the next job gets a new process, because %s; if no job changes the result of a later one, "
+                "the next job imports the pipeline again, because %s; "
+                "if no job changes the result of a later one, "
                 "pipeline.%s.shares_module_state = true saves that time",
                 cause,
                 self.key.stage_name,

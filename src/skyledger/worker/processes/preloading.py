@@ -8,11 +8,10 @@ import contextlib
 import gc
 import importlib
 import os
-import pickle
-import random
 import re
 import signal
 import sys
+import sysconfig
 import tempfile
 from collections.abc import Callable
 from functools import cache, partial
@@ -21,20 +20,24 @@ from pathlib import Path, PurePath
 from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
-import numpy.random
-
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.python_source import parse_source
 from skyledger.worker.processes.function_server import serve_calls
-from skyledger.worker.processes.module_state import LIBRARY_PATH
+from skyledger.worker.processes.import_state import is_generator_type, read_global_generators
 from skyledger.worker.processes.supervisor import Program, fork_process, has_children
 
-# Compiled random generators, such as PyTorch's and GalSim's, have no common base class.
-_GENERATOR_TYPE_NAME = re.compile(r"^Generator$|Deviate$")
+_LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
 # Compiled code may keep TMPDIR where `_holds_text` cannot see it. In a child, this names its own directory.
 _IMPORT_TMPDIR = "/proc/thread-self/cwd"
 # Executing these nodes can neither change nor read a library's state. `ImportFrom` is checked separately.
 _INERT_STATEMENTS = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Expr | ast.If | ast.Try
 _INERT_OPERANDS = ast.Constant | ast.Name | ast.Tuple | ast.List | ast.Dict | ast.alias | ast.arg
+
+
+def list_own_packages(spec: PipelineSpec, stage_name: str) -> frozenset[str]:
+    """Return the top-level names of the pipeline's modules, which may be installed like libraries."""
+    names = (spec.stages[stage_name].module_name, *spec.imported_modules)
+    return frozenset(name.partition(".")[0] for name in names)
 
 
 class Preload(NamedTuple):
@@ -76,7 +79,7 @@ class Preload(NamedTuple):
         """
 
         def is_library(name: str, path: object) -> bool:
-            return name.partition(".")[0] not in self.own_packages and bool(LIBRARY_PATH.search(str(path)))
+            return name.partition(".")[0] not in self.own_packages and bool(_LIBRARY_PATH.search(str(path)))
 
         def end_list() -> None:
             sys.settrace(None)
@@ -182,11 +185,9 @@ def _import_libraries(names: list[str], directory_name: str) -> bool:
     os.waitpid(fork_process(partial(os._exit, 0)), 0)
     values += gc.get_objects()
     values += [value for name, value in os.environ.items() if name != "TMPDIR"]
-    new_types = set(map(type, gc.get_objects())) - {random.SystemRandom}
     return not (
         _list_process_resources() != resources
-        or any(issubclass(kind, random.Random | numpy.random.BitGenerator) for kind in new_types)
-        or any(_GENERATOR_TYPE_NAME.search(kind.__name__) for kind in set(map(type, values)))
+        or any(map(is_generator_type, set(map(type, values))))
         or any(map(os.path.exists, new_paths))  # Such as a private directory under $SCRATCH.
         or _holds_text(values, (directory_name, _IMPORT_TMPDIR))
     )
@@ -209,5 +210,4 @@ def _holds_text(values: list[Any], texts: tuple[str, ...]) -> bool:
 def _list_process_resources() -> list[object]:
     """A child reseeds the global random generators, which would undo a library's own seed."""
     entries = map(os.listdir, ("/proc/self/fd", "/proc/self/task", "."))
-    generator_states = random.getstate(), pickle.dumps(numpy.random.get_state())
-    return [*entries, has_children(), tempfile.tempdir, generator_states]
+    return [*entries, has_children(), tempfile.tempdir, read_global_generators()]

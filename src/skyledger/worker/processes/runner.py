@@ -44,6 +44,7 @@ class AttemptRunner:
             asyncio.Event(),
             SpaceMonitor(),
             set(),
+            set(),
         )
         self._pool = FunctionPool(
             self._context,

@@ -82,6 +82,13 @@ class Workspace:
         self._umask = _read_umask()
         self._reset_times()
 
+    def start_fork(self) -> None:
+        """Call this in a job's new process. An earlier one may have used and emptied the directory."""
+        adopt_orphans()
+        self._import_threads = set(threading.enumerate())
+        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        self._reset_times()
+
     def _reset_times(self) -> None:
         """Creating or removing an entry changes the modification time, even within one clock tick."""
         os.utime(self._directory, (0, 0))
