@@ -4,10 +4,12 @@ import asyncio
 import dataclasses
 import json
 import os
+import resource
 import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -275,6 +277,36 @@ def test_timeout_counts_against_a_job_only_while_it_computes(install_script, scr
     site = install_script(script, timeout_s=1)
     run_images(site, range(1), slot_count=1)
     assert names_infrastructure_fault(site.failures[0].message) == expected
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_command", [False, True])
+def test_timeout_disregards_a_suspension(install_script, install_function, tmp_path_factory, is_command):
+    async def suspend_worker():
+        async with site.start_worker(1):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until((directory / "started").exists)
+            time.sleep(4)  # Like SIGSTOP, this stops the event loop and no clock.
+            await asyncio.sleep(0.2)
+            (directory / "resumed").touch()
+            await site.wait_until_idle()
+
+    directory = tmp_path_factory.mktemp("markers")
+    script = f"touch image mask {directory}/started; until [ -e {directory}/resumed ]; do sleep 0.05; done"
+    if is_command:
+        site = install_script(script, timeout_s=3, unchecked_inputs=(str(directory),))
+    else:
+        site = install_function(f"os.system({script!r})", timeout_s=3, unchecked_inputs=(str(directory),))
+    uvloop.run(suspend_worker())
+    assert site.list_done_jobs() == [0] and not site.failures
+
+
+@pytest.mark.slow
+def test_job_writes_no_core_file_but_keeps_the_hard_limit(install_function):
+    expected = (0, resource.getrlimit(resource.RLIMIT_CORE)[1])
+    body = f"import resource; assert resource.getrlimit(resource.RLIMIT_CORE) == {expected}"
+    run_images(site := install_function(body), [0])
+    assert list_done_detectors(site) == [0] and not site.failures
 
 
 @pytest.mark.slow

@@ -19,6 +19,7 @@ from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.child import ChildProcess
 from skyledger.worker.processes.output_memory import LEAF_COPY_COUNT, check_output_size
+from skyledger.worker.processes.timeouts import limit_running_time
 from skyledger.worker.results import ResultConverter, Results
 
 DEFAULT_TIMEOUT_S = 24 * 3600.0
@@ -63,7 +64,7 @@ async def _run_program(
     child.start_program(arguments, config.max_file_bytes, output_names=output_names)
     started_at = get_time()
     try:
-        async with asyncio.timeout(timeout_s):
+        async with limit_running_time(timeout_s):
             outcome = await child.wait_for_exit()
     except TimeoutError:
         event = await child.describe_timeout(f"timeout_s = {timeout_s:g}")

@@ -23,6 +23,7 @@ from skyledger.worker.processes.function_server import ReplyBatch, Request, Setu
 from skyledger.worker.processes.output_memory import check_output_size
 from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.space import SpaceMonitor
+from skyledger.worker.processes.timeouts import JobTimeout, limit_running_time
 from skyledger.worker.processes.workspace import SharedWorkspaceError
 
 logger = logging.getLogger(__name__)
@@ -86,7 +87,6 @@ class FunctionProcess:
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
         self._requests = asyncio.Queue[Request]()  # The calls' slots bound the queue's length.
-        self._deadline = asyncio.timeout(None)
         self._baseline_bytes = 0
         self._task = context.tasks.create_task(self._run(limit or contextlib.nullcontext()))
 
@@ -147,7 +147,7 @@ class FunctionProcess:
     ) -> None:
         config, limit = self._config, f"IMPORT_TIMEOUT_S = {IMPORT_TIMEOUT_S:g}"
         try:
-            async with asyncio.timeout(IMPORT_TIMEOUT_S), _block_on_disconnect():
+            async with limit_running_time(IMPORT_TIMEOUT_S), _block_on_disconnect():
                 pipeline, name, _, is_shared = self.key
                 coverage = pipeline.coverages.get(name)
                 setup = Setup(name, config, is_shared, pipeline.uses_debugger, coverage=coverage)
@@ -160,27 +160,26 @@ class FunctionProcess:
                 await channel.wait_for_message()
                 if isinstance(reply := await channel.read_message(), ProcessError):
                     raise reply
-            tasks.create_task(self._send_requests(channel))
             limit = f"timeout_s = {config.timeout_s or 0:g}"
-            async with self._deadline, _block_on_disconnect():
+            async with limit_running_time(None) as timeout, _block_on_disconnect():
+                tasks.create_task(self._send_requests(channel, timeout))
                 while True:
-                    await self._receive_replies(child, channel)
+                    await self._receive_replies(child, channel, timeout)
         except TimeoutError:
             raise child.build_error(await child.describe_timeout(limit), child.log.take_text()) from None
 
-    async def _send_requests(self, channel: AsyncChannel) -> None:
+    async def _send_requests(self, channel: AsyncChannel, timeout: JobTimeout) -> None:
         while True:
             requests = [await self._requests.get()]
             while not self._requests.empty() and len(requests) < MAX_REQUESTS_PER_WRITE:
                 requests.append(self._requests.get_nowait())
-            if self._config.timeout_s:
-                self._deadline.reschedule(asyncio.get_running_loop().time() + self._config.timeout_s)
+            timeout.restart(self._config.timeout_s)
             await channel.send_message(requests)
             del requests  # A request keeps the file of its inputs open.
 
-    async def _receive_replies(self, child: ChildProcess, channel: AsyncChannel) -> None:
+    async def _receive_replies(self, child: ChildProcess, channel: AsyncChannel, timeout: JobTimeout) -> None:
         byte_count = await channel.wait_for_message()
-        self._deadline.reschedule(None)
+        timeout.restart(None)
         async with self._context.reserve_capacity(byte_count):
             check_output_size(byte_count)
             if isinstance(batch := await channel.read_message(), SharedWorkspaceError | ProcessError):

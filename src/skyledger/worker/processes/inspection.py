@@ -21,6 +21,7 @@ from skyledger.system.errors import InfrastructureError, InputError
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import Setup
+from skyledger.worker.processes.timeouts import limit_running_time
 
 
 async def load_stages(
@@ -61,7 +62,7 @@ async def inspect_function(pipeline: Pipeline, name: str, fork_server: ForkServe
 
 async def _request_stage(child: ChildProcess, channel: AsyncChannel, setup: Setup) -> FunctionStage:
     try:
-        async with asyncio.timeout(IMPORT_TIMEOUT_S):
+        async with limit_running_time(IMPORT_TIMEOUT_S):
             await channel.send_message(setup)
             with contextlib.suppress(ConnectionError, EOFError):
                 await channel.wait_for_message()

@@ -163,7 +163,8 @@ def _prepare_process(launch: Launch) -> None:
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
         signal.signal(signal_number, signal.SIG_DFL)
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would be deleted with the directory.
+    # A core file would be deleted with the directory. A job may raise this soft limit.
+    resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
     with contextlib.suppress(ValueError):  # The site's own limit is lower.
         # The extra byte distinguishes a file that the limit has truncated.
         resource.setrlimit(resource.RLIMIT_FSIZE, (launch.max_file_bytes + 1, launch.max_file_bytes + 1))
