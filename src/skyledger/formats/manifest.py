@@ -20,6 +20,7 @@ from skyledger.system.disk import Buffer
 HEADER_KEY = b"skyledger.manifest.v3"
 # Earlier versions lack some columns (docs/formats.md).
 _EARLIER_HEADER_KEYS = (b"skyledger.manifest.v1", b"skyledger.manifest.v2")
+RECORDS_KEY = b"skyledger.records.v1"  # Absent if no row has a software record.
 OUTCOMES = ("succeeded", "excluded")
 
 
@@ -78,6 +79,8 @@ class Manifest:
             metadata = self.file.metadata.metadata or {}
             header = metadata[next(filter(metadata.get, _EARLIER_HEADER_KEYS), HEADER_KEY)]
             self.header = msgspec.json.decode(header, type=ManifestHeader)
+            # The software records that `environment_digest` names. Any other digest there is only a label.
+            self.records = msgspec.json.decode(metadata.get(RECORDS_KEY, b"[]"), type=list[FileRef])
         except (KeyError, OSError, pa.ArrowException, msgspec.DecodeError) as error:
             raise ValueError(f"not a {HEADER_KEY.decode()} file: {error}") from error
         self._contents = contents
@@ -86,8 +89,8 @@ class Manifest:
     def read_columns(self, names: Sequence[str]) -> pa.Table:
         return self.file.read(names, use_threads=False)
 
-    def read_all_columns(self) -> pa.Table:
-        """String columns are dictionary-encoded, which is several times faster."""
+    def read_all_columns(self, names: Sequence[str] | None = None) -> pa.Table:
+        """Read all, or all that are in `names`. Strings are dictionary-encoded, which is much faster."""
         strings = [field.name for field in self.file.schema_arrow if pa.types.is_string(field.type)]
         file = pq.ParquetFile(
             pa.BufferReader(self._contents),
@@ -95,7 +98,7 @@ class Manifest:
             read_dictionary=strings,
             pre_buffer=False,
         )
-        return file.read(use_threads=False)
+        return file.read(names and [name for name in names if name in file.schema.names], use_threads=False)
 
     def read_image_keys(self) -> tuple[NDArray[Any], NDArray[np.int16]]:
         """Return the exposure id and the detector of each image job."""
@@ -130,8 +133,9 @@ class Manifest:
 
 
 def list_packs(manifest: Buffer) -> list[FileRef]:
-    """Return the packs in use. `manifest` may be any suffix of the file that contains the whole footer."""
-    return Manifest(manifest).header.list_packs()
+    """Return the packs and records in use. `manifest` may be any suffix of the file with the whole footer."""
+    footer = Manifest(manifest)
+    return footer.header.list_packs() + footer.records
 
 
 def read_output_locations(manifest: Buffer, names: Sequence[str]) -> OutputLocations:
@@ -143,9 +147,8 @@ def read_source_rows(contents: Buffer) -> SourceRows:
     pack_columns: dict[str, list[str]] = {}
     for name, kind in manifest.header.outputs.items():
         pack_columns.setdefault(format_pack_column(kind), []).append(name)
-    return SourceRows(
-        manifest.header.campaign, manifest.header.list_packs(), pack_columns, manifest.read_all_columns()
-    )
+    header, table = manifest.header, manifest.read_all_columns()
+    return SourceRows(header.campaign, header.list_packs(), pack_columns, table, manifest.records)
 
 
 def format_pack_column(kind: FileKind) -> str:

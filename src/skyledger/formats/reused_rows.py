@@ -29,6 +29,7 @@ class SourceRows(NamedTuple):
     packs: list[FileRef]
     pack_columns: dict[str, list[str]]  # The outputs that each `KIND_pack` column locates.
     table: pa.Table
+    records: Sequence[FileRef] = ()  # See `Manifest.records`.
 
 
 def insert_reused_rows(

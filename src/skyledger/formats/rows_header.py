@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from skyledger.protocol.files import ExternalFile, FileKind, Message
+from skyledger.protocol.files import NO_BLOCK, ExternalFile, FileKind, Message
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
@@ -134,6 +134,7 @@ def validate_completion(
     if completion.reused is not None:
         raise ValueError("reused is set, but only a store may reuse results")
     jobs = _decode_jobs(completion.jobs, job_count)
+    _validate_software(completion)
     if completion.spooled is not None:  # The holders have validated the rows.
         if not all(0 <= job < job_count and job in jobs for job in completion.excluded_jobs):
             raise ValueError("excluded_jobs names a job that is not in the completion")
@@ -184,6 +185,15 @@ def _decode_jobs(data: bytes, job_count: int) -> BitMap:
     if jobs.max() >= job_count:
         raise ValueError(f"job {jobs.max()} is outside a block of {job_count} jobs")
     return jobs
+
+
+def _validate_software(completion: Completion) -> None:
+    if len(completion.software) > 1:
+        raise ValueError(f"software has {len(completion.software)} items; expected at most 1")
+    for use in completion.software:
+        file, expected = use.record, (completion.campaign, NO_BLOCK, FileKind.DOCUMENT, use.digest)
+        if file is None or (file.campaign, file.block, file.kind, file.digest.hex()) != expected:
+            raise ValueError(f"the record {file} is not the campaign's document with digest {use.digest}")
 
 
 def _validate_packs(completion: Completion, expected_sizes: dict[FileKind, int]) -> None:

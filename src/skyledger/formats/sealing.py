@@ -13,10 +13,11 @@ from pyroaring import BitMap
 from skyledger.config.redaction import redact_credentials
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
 from skyledger.formats.external import build_external_columns
-from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, ManifestHeader, format_pack_column
+from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, RECORDS_KEY, ManifestHeader, format_pack_column
 from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
 from skyledger.formats.reused_rows import REUSED_FROM, SourceRows, count_versions, insert_reused_rows
 from skyledger.formats.rows_header import get_output_kinds
+from skyledger.formats.software import select_named_records
 from skyledger.formats.table_summaries import build_summary_columns
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, Seal, hash_manifests
@@ -64,7 +65,8 @@ def build_manifest(
         inputs=request.inputs,
         pack_origins=origins,
     )
-    contents = _write_parquet(table, header)
+    records = select_named_records(table, [file for item in completions for file in item.list_records()])
+    contents = _write_parquet(table, header, records)
     digest = hashlib.sha256(contents).digest()
     requests = [(BitMap.deserialize(jobs), redact_credentials(reason)) for jobs, reason in request.exclusions]
     seal = Seal(
@@ -89,6 +91,7 @@ def build_manifest(
         operator_exclusions=serialize_jobs(select_operator_exclusions(merged.exclusions, requests)),
         version_counts=count_versions(table),
         reused_blocks=tuple(sorted({origin[:2] for origin in origins.values()})),
+        record_count=len(records),
     )
     return seal, contents
 
@@ -184,7 +187,7 @@ def _build_output_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) ->
     return columns
 
 
-def _write_parquet(table: pa.Table, header: ManifestHeader) -> bytes:
+def _write_parquet(table: pa.Table, header: ManifestHeader, records: Sequence[FileRef]) -> bytes:
     strings = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
     encodings = {
         field.name: "DELTA_BINARY_PACKED" for field in table.schema if pa.types.is_integer(field.type)
@@ -202,4 +205,6 @@ def _write_parquet(table: pa.Table, header: ManifestHeader) -> bytes:
     ) as writer:
         writer.write_table(table, row_group_size=ROW_GROUP_JOBS)
         writer.add_key_value_metadata({HEADER_KEY: msgspec.json.encode(header)})
+        if records:
+            writer.add_key_value_metadata({RECORDS_KEY: msgspec.json.encode(records)})
     return bytes(sink.getvalue())

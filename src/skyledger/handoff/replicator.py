@@ -1,7 +1,6 @@
 """Makes this site hold files: the one operation behind handoffs, receipts, repair and the release check."""
 
 import asyncio
-from functools import partial
 
 from cachetools import LRUCache
 
@@ -83,11 +82,12 @@ class Replicator:
             self._expand_origin(block) if block.origin else self._expand_block(block, next(manifest_results))
             for block in blocks
         )
-        pack_results = iter(
-            await self._client.ensure_replicas([pack for _, packs in expansions for pack in packs], options)
-        )
+        files = list(
+            dict.fromkeys(pack for _, packs in expansions for pack in packs)
+        )  # Blocks share records.
+        results = dict(zip(files, await self._client.ensure_replicas(files, options), strict=True))
         return {
-            block: max([availability, *map(partial(_classify_pack, block), packs, pack_results)])
+            block: max([availability, *(_classify_pack(block, pack, results[pack]) for pack in packs)])
             for block, (availability, packs) in zip(blocks, expansions, strict=True)
         }
 

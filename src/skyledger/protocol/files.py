@@ -20,7 +20,9 @@ class Message(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_field
 class FileKind(enum.IntEnum):
     """Outputs with different lifetimes never share a pack."""
 
-    DOCUMENT = 0  # The plan or a release's metadata; its block is NO_BLOCK and its epoch 0.
+    DOCUMENT = (
+        0  # The plan, a release's metadata or a software record. Its block is NO_BLOCK and its epoch 0.
+    )
     MANIFEST = 1
     PUBLISHED = 2  # A pack of patch outputs that the release contains.
     INPUT = 3  # A pack of image outputs that patch jobs read.
@@ -86,6 +88,7 @@ class Seal(Message, frozen=True):
     version_counts: Annotated[tuple[VersionCount, ...], AddedIn(2)] = ()  # Empty in version 1.
     # The earlier campaigns' blocks of which the manifest names a pack (R17.8).
     reused_blocks: Annotated[tuple[tuple[str, int], ...], AddedIn(2)] = ()
+    record_count: Annotated[int, AddedIn(5)] = 0  # The software records that the manifest names (R18).
 
     @property
     def reused_job_count(self) -> int:

@@ -16,6 +16,7 @@ from skyledger.protocol.resources import (
     NO_RESOURCES,
     Resources,
 )
+from skyledger.protocol.software import RecordDetail, SoftwareUse
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
 
@@ -207,6 +208,15 @@ class Completion(Message, frozen=True, tag="completion"):
     excluded_jobs: Annotated[tuple[int, ...], AddedIn(2)] = ()  # Saves the registry from decoding `rows`.
     reused: Annotated[ReusedRows | None, AddedIn(2)] = None  # If set, `rows` has no records.
     spooled: Annotated[SpooledRows | None, AddedIn(3)] = None  # If set, `rows` is empty.
+    # One item for each software record that the rows name. The records are already stored too.
+    software: Annotated[tuple[SoftwareUse, ...], AddedIn(5)] = ()
+
+    def list_records(self) -> list[FileRef]:
+        return [use.record for use in self.software if use.record]
+
+    def list_files(self) -> list[FileRef]:
+        """Return the files that must be as durable as the rows (R2)."""
+        return self.packs + self.list_records()
 
 
 class Failure(Message, frozen=True, tag="failure"):
@@ -248,6 +258,7 @@ class ReportRequest(Message, frozen=True):
     pipeline_digest: bytes = b""  # The `hash_pipeline` of all outcomes.
     leased_exclusions: tuple[LeasedExclusion, ...] = ()
     pack_copies: int | None = None  # How many copies of each pack the worker stored. None without an upload.
+    record_detail: RecordDetail = RecordDetail.FULL
 
     @property
     def size(self) -> int:
@@ -286,6 +297,7 @@ class ReportReply(Message, frozen=True):
     stale_holders: list[str] = []
     store_generation: StoreGeneration | None = None
     needs_upload: bool = False  # Nothing was committed, because a pack has lost a copy since its upload.
+    has_too_many_records: bool = False  # Nothing was committed. The worker reports less `record_detail`.
 
 
 def hash_pipeline(plan: FileRef, pipeline: PipelineSpec) -> bytes:

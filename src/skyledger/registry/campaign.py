@@ -13,12 +13,14 @@ from skyledger.protocol.files import FileRef, Seal, hash_manifests
 from skyledger.protocol.ledger import Move, Receipt
 from skyledger.protocol.operator import SlotUsage, StoreBytes
 from skyledger.protocol.records import BlockRecord, CatalogSchema
+from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.work import Completion, CompletionResult, CompletionStatus, Failure, LeasedExclusion
 from skyledger.registry.block_states import ASSIGNED_STATES, BlockState
 from skyledger.registry.entries import ViewFrozen
 from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
 from skyledger.registry.schemas import ProvisionalSchemas
+from skyledger.registry.software import SoftwareState, SoftwareTable
 from skyledger.specs.reuse import STAGE_NAMES
 from skyledger.specs.stored import AddedIn, StoredArray
 
@@ -43,6 +45,7 @@ class SiteCampaignState(StoredArray):
     store_bytes: Annotated[StoreBytes, AddedIn(2)] = msgspec.field(default_factory=StoreBytes)
     # The blocks with a `BlockMatched` entry for their current epoch.
     matched_blocks: Annotated[BitMap, AddedIn(2)] = msgspec.field(default_factory=BitMap)
+    software: Annotated[SoftwareState, AddedIn(5)] = msgspec.field(default_factory=SoftwareState)
 
 
 class SiteCampaign:
@@ -55,6 +58,7 @@ class SiteCampaign:
         self.graph = ledger.graph
         self.policy = ledger.spec.policy
         self.progress = state.progress
+        self.software = SoftwareTable(state.software)
         # The seals in `progress`. New ones are appended.
         self.seals = {block: item.seal for block, item in self.progress.items() if item.seal}
         self.sealed_job_counts = [0, 0]  # Of the image stage, and of the patch stage.
@@ -208,6 +212,10 @@ class SiteCampaign:
                 blocks.append(block)
         return blocks
 
+    def list_software_uses(self) -> list[SoftwareUse]:
+        """Return those of the site's done and accepted jobs that have a record."""
+        return self.software.list_current_uses(item.software_indexes for item in self.progress.values())
+
     def exceeds_unaccepted_limit(self) -> bool:
         """Count only sealed blocks, because a checkpoint can always bring their number down."""
         return sum(self.sealed_job_counts) > self.policy.max_unaccepted_jobs
@@ -243,6 +251,8 @@ class SiteCampaign:
             return refusal
         previous_seconds, previous_count = progress.slot_seconds, len(progress.done)
         duplicates = progress.record_completion(completion, location)
+        if completion.software and len(progress.done) > previous_count:
+            progress.software_indexes.update(map(self.software.add_use, completion.software))
         useful_seconds = progress.slot_seconds - previous_seconds
         if useful_seconds > 0 and (job_count := len(progress.done) - previous_count):
             self.state.job_seconds[self.graph.is_patch_block(block)] = useful_seconds / job_count
@@ -337,7 +347,8 @@ class SiteCampaign:
                 self.state.slot_seconds.useful -= progress.slot_seconds
                 self.state.slot_seconds.redone += progress.slot_seconds
         elif record.seal is not None:
-            self.progress.pop(record.block, None)
+            if progress := self.progress.pop(record.block, None):
+                self.software.accept_uses(progress.software_indexes)
             if (seal := self.get_local_seal(record.block)) and seal.manifest != record.seal.manifest:
                 for reader in self.graph.readers[record.block]:
                     if (progress := self.progress.get(reader)) and progress.done:

@@ -32,6 +32,8 @@ class BlockProgress(StoredArray):
     spooled_rows: Annotated[list[SpooledRows], AddedIn(3)] = []  # The files that the entries in `rows` name.
     # Done jobs read a manifest that the ledger did not accept. Only a restore from a backup causes that.
     has_replaced_input: Annotated[bool, AddedIn(4)] = False
+    # Of the done jobs, in `SoftwareState.uses`.
+    software_indexes: Annotated[BitMap, AddedIn(5)] = msgspec.field(default_factory=BitMap)
 
     def get_state(self, job_count: int) -> BlockState:
         if self.pending_owner is not None:

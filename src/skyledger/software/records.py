@@ -33,7 +33,7 @@ UNOBSERVED_KEY = ("unobserved", "environment")
 
 
 class Record:
-    """Immutable. Equal facts give an equal digest on every machine."""
+    """Immutable. Its digest is that of its stored file."""
 
     def __init__(self, facts: Mapping[FactKey, str]) -> None:
         self.facts = facts
@@ -49,7 +49,7 @@ class Record:
 
     @cached_property
     def digest(self) -> str:
-        return hashlib.sha256(self._serialize()).hexdigest()
+        return hashlib.sha256(self._encoding).hexdigest()
 
     @property
     def unobserved_cause(self) -> str | None:
@@ -93,7 +93,6 @@ class Record:
     @cached_property
     def _encoding(self) -> bytes:
         text = self._serialize()
-        self.__dict__["digest"] = hashlib.sha256(text).hexdigest()  # Saves a second serialization.
         return zlib.compress(text, 4) if len(text) <= MAX_DECODED_BYTES else text
 
     def _serialize(self) -> bytes:

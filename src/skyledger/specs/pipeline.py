@@ -19,7 +19,8 @@ LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 REFERENCE_COLUMN = "catalog_row"  # In one of `tables`, the index of a row of the same job's catalog.
 CONTAINER_DIGEST = re.compile(r"(.*@)?sha\d+:[0-9a-f]+")
 UNRECORDED_ENVIRONMENT = "unrecorded"  # Stands for the null `environment_digest` of rows before version 3.
-# From code digest version 4, this many final digits of an environment digest depend only on its software.
+UNOBSERVED_ENVIRONMENT = "unobserved"  # In `reuse_environments`, stands for all rows before version 5.
+# In code digest version 4, this many final digits of an environment digest depend only on its software.
 SOFTWARE_DIGEST_LENGTH = 16
 CHANGED_ENVIRONMENT = "changed"  # Recorded if a library's data file changed around a job's attempt.
 UNCOVERED_CODE_MESSAGE = "which code_digest does not cover"  # In a failure that is not the fault of one job.
@@ -184,6 +185,11 @@ class PipelineSpec(StoredMap, frozen=True):
         for path in map(PurePosixPath, self.list_files()):
             if path.is_absolute() or ".." in path.parts:
                 raise ValueError(f"files: {str(path)!r} must be a relative path without '..'")
+
+    @property
+    def has_records(self) -> bool:
+        """False if an earlier build submitted it, whose results have no record of what they read."""
+        return self.code_digest_version >= 5
 
     @property
     def stage_table(self) -> tuple[Stage, ...]:

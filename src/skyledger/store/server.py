@@ -34,7 +34,7 @@ from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results
 
 _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
-    Role.WORKER: PACK_KINDS,
+    Role.WORKER: (*PACK_KINDS, FileKind.DOCUMENT),
     Role.OPERATOR: (FileKind.DOCUMENT,),
     Role.STORE: tuple(FileKind),
 }

@@ -80,7 +80,7 @@ class CampaignRunner:
             context.stores.read_ranges, context.slot_count, context.resources, self._meter
         )
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
-        self._outbox = Outbox(context, plan_file, self._table, self._meter)
+        self._outbox = Outbox(context, plan_file, plan.graph, self._table, self._meter)
         self._slots = SlotPool(context, self._outbox, self)
 
     @property

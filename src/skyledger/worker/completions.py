@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
@@ -16,9 +17,12 @@ from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
+from skyledger.protocol.software import RecordDetail, SoftwareUse
 from skyledger.protocol.work import Completion, Failure, LeasedExclusion
+from skyledger.software.records import Record
 from skyledger.system.disk import Buffer
 from skyledger.worker.leases import LeaseState, encode_jobs
+from skyledger.worker.record_uploads import describe_record_file
 from skyledger.worker.results import ByteColumn, LeafSummary, Results
 from skyledger.worker.schemas import convert_results, declare_schemas
 
@@ -43,9 +47,12 @@ class FailedJobs(NamedTuple):
 
 
 class CompletionBuffer:
-    """Results of one block, epoch, set of input manifests, version and environment. Skips failed rows."""
+    """Results of one block, epoch, set of input manifests, version and record. Skips failed rows."""
 
-    def __init__(self) -> None:
+    def __init__(self, stage_name: str, record: Record | None, record_detail: RecordDetail) -> None:
+        self.stage_name = stage_name
+        self.record = record
+        self.record_detail = record_detail
         self.row_count = 0
         self.byte_count = 0
         self.slot_seconds = 0.0
@@ -94,7 +101,13 @@ class CompletionBuffer:
         ]
 
     def build_completion(
-        self, campaign: str, worker: str, ring_position: int | None, *, is_schema_final: bool = False
+        self,
+        campaign: str,
+        site: str,
+        worker: str,
+        ring_position: int | None,
+        *,
+        is_schema_final: bool = False,
     ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
         lease = next(iter(self._parts))
         completion, packs = build_completion(
@@ -109,12 +122,20 @@ class CompletionBuffer:
             ring_position=ring_position,
             environment_digest=self._confirm_environment(),
         )
+        if record := self.record:
+            file = describe_record_file(campaign, record)
+            use = SoftwareUse(
+                site, self.stage_name, None, lease.pipeline.version, record.digest, file, worker
+            )
+            completion = replace(completion, software=(use,))
         if "patch" in lease.provenance and CATALOG_OUTPUT in lease.pipeline.patch.publish:
             parts = [part.results for part in chain.from_iterable(self._parts.values())]
             completion = declare_schemas(completion, parts, with_candidate=not is_schema_final)
         return completion, packs
 
     def _confirm_environment(self) -> str:
+        if self.record:
+            return self.record.digest
         environment = self.environment
         return environment.get_recorded_digest() if environment else ""
 

@@ -14,7 +14,9 @@ from weakref import WeakKeyDictionary
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import FRONT_END_LANE, ErrorCode, RpcError
 from skyledger.pipeline.environment.digests import Environment
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef
+from skyledger.protocol.software import RecordDetail
 from skyledger.protocol.work import (
     MAX_COMPLETION_JOBS,
     REPORT_TIMEOUT_S,
@@ -26,6 +28,7 @@ from skyledger.protocol.work import (
     StoreGeneration,
     hash_pipeline,
 )
+from skyledger.software.records import Record
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.direct import StorageMismatchError
 from skyledger.system.backoff import Backoff
@@ -36,6 +39,7 @@ from skyledger.worker.failures import format_failure
 from skyledger.worker.leases import LeaseState, LeaseTable
 from skyledger.worker.metering import FetchMeter
 from skyledger.worker.polling import Poller
+from skyledger.worker.record_uploads import RecordUploads, reduce_record
 from skyledger.worker.results import Results
 from skyledger.worker.row_replication import Receipts
 
@@ -56,8 +60,8 @@ STALL_HEARTBEAT_COUNT = 10
 MIN_RETRY_DELAY_S = 0.05
 LARGE_LIBRARY_CHECK_INTERVAL_S = 0.5  # Such a check reads the status of thousands of files.
 
-# Block, epoch, environment, and digests of the input manifests and pipeline.
-_BufferKey = tuple[int, int, Environment | None, bytes, bytes]
+# Block, epoch, environment, record, and digests of the input manifests and pipeline.
+_BufferKey = tuple[int, int, Environment | None, Record | None, bytes, bytes]
 
 
 @dataclass(slots=True, eq=False)
@@ -104,12 +108,20 @@ class _SoftwareCheck:
 
 class Outbox:
     def __init__(
-        self, context: WorkerContext, plan_file: FileRef, leases: LeaseTable, meter: FetchMeter
+        self,
+        context: WorkerContext,
+        plan_file: FileRef,
+        graph: BlockGraph,
+        leases: LeaseTable,
+        meter: FetchMeter,
     ) -> None:
         self._meter = meter
         self._context = context
         self._plan_file = plan_file
         self._campaign = plan_file.campaign
+        self._graph = graph
+        self._record_uploads = RecordUploads(plan_file.campaign)
+        self._record_details: dict[str, RecordDetail] = {}  # By stage, once the site has too many records.
         self._hashed_pipeline: tuple[PipelineSpec, bytes] | None = None
         self._leases = leases
         self._buffers: dict[_BufferKey, tuple[CompletionBuffer, asyncio.TimerHandle]] = {}
@@ -164,7 +176,15 @@ class Outbox:
         if len(results.failures) == len(results.indexes):
             return
         grant = lease.grant
-        key = (grant.block, grant.epoch, lease.environment, lease.inputs_digest, self._hash_pipeline(lease))
+        record = results.record and reduce_record(results.record, self._get_record_detail(grant.block))
+        key = (
+            grant.block,
+            grant.epoch,
+            lease.environment,
+            record,
+            lease.inputs_digest,
+            self._hash_pipeline(lease),
+        )
         buffer = self._open_buffer(key)
         if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
@@ -194,10 +214,17 @@ class Outbox:
             self._hashed_pipeline = lease.pipeline, hash_pipeline(self._plan_file, lease.pipeline)
         return self._hashed_pipeline[1]
 
+    def _get_record_detail(self, block: int) -> RecordDetail:
+        return self._record_details.get(self._graph.get_stage_name(block), RecordDetail.FULL)
+
     def _open_buffer(self, key: _BufferKey) -> CompletionBuffer:
         if key not in self._buffers:
             timer = asyncio.get_running_loop().call_later(FLUSH_DELAY_S, self._flush_buffer, key)
-            self._buffers[key] = (CompletionBuffer(), timer)
+            block, _, _, record, *_ = key
+            buffer = CompletionBuffer(
+                self._graph.get_stage_name(block), record, self._get_record_detail(block)
+            )
+            self._buffers[key] = (buffer, timer)
         return self._buffers[key][0]
 
     def _flush_buffer(self, key: _BufferKey) -> None:
@@ -253,6 +280,7 @@ class Outbox:
         completion, packs = await asyncio.to_thread(
             buffer.build_completion,
             self._campaign,
+            self._context.site,
             self._context.worker_id,
             self._context.ring_position,
             is_schema_final=self._is_schema_final,
@@ -264,16 +292,33 @@ class Outbox:
         while reply.needs_upload:
             generation = self._store_generation
             upload = _Delivery(Backlog.UPLOADS, f"storing packs of {subject}", flushed_at)
-            if not await self._retry_call(upload, partial(self._context.stores.put_files, packs)):
+            files = packs + self._record_uploads.list_uploads(buffer.record, generation)
+            if not await self._retry_call(upload, partial(self._context.stores.put_files, files)):
                 break
+            self._record_uploads.confirm_upload(buffer.record, generation)
             usage = usage or self._meter.take_usage()
             exclusions = buffer.list_leased_exclusions()
             request = ReportRequest(
-                [completion], [], 0.0, usage, generation, pipeline_digest, exclusions, copy_count
+                [completion],
+                [],
+                0.0,
+                usage,
+                generation,
+                pipeline_digest,
+                exclusions,
+                copy_count,
+                buffer.record_detail,
             )
             reply = await self._send_report(subject, request, flushed_at)
             if reply.needs_upload:  # This repeats while stores have a lower `pack_copies` than the leader.
+                self._record_uploads.confirm_upload(buffer.record, None)
                 await asyncio.sleep(backoff.record_failure())
+        if reply.has_too_many_records and buffer.record:
+            detail = RecordDetail(max(buffer.record_detail + 1, self._get_record_detail(completion.block)))
+            self._record_details[buffer.stage_name] = buffer.record_detail = detail
+            buffer.record = reduce_record(buffer.record, detail)
+            await self._deliver_buffer(buffer, pipeline_digest, flushed_at)
+            return
         verdicts = reply.verdicts
         self._is_schema_final |= any(verdict.is_schema_final for verdict in verdicts)
         if verdicts and verdicts[0].status == CompletionStatus.SCHEMA_CONFLICT:

@@ -21,6 +21,7 @@ from skyledger.formats.table_leaves import count_leaf_rows, encode_table_leaf
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.software.records import Record
 from skyledger.specs.pipeline import REFERENCE_COLUMN, StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
@@ -66,6 +67,7 @@ class Results:
     # Each job's duration, if a child process measured it. Otherwise the job's slot time is used.
     duration_s: float = 0.0
     peak_memory_mib: int = 0
+    record: Record | None = None  # What the attempts read. None if no job ran, or the stage is synthetic.
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The default also pickles each field's name."""

@@ -83,7 +83,10 @@ def _select_candidate(parts: Sequence[Results], schema_ids: Sequence[int]) -> Ca
 def _remove_failures(results: Results) -> Results:
     rows = [row for row in range(len(results.indexes)) if row not in results.failures]
     selected = Results(
-        results.indexes[rows], duration_s=results.duration_s, peak_memory_mib=results.peak_memory_mib
+        results.indexes[rows],
+        duration_s=results.duration_s,
+        peak_memory_mib=results.peak_memory_mib,
+        record=results.record,
     )
     for name, column in results.outputs.items():
         values = _split_values(column)

@@ -49,6 +49,12 @@ class OutcomeRecorder:
                 reports[index] = self._build_entries(request)
             except RpcError as error:
                 refusals[index] = ReportResult(None, (error.code, str(error)))
+            else:
+                if self._exceeds_record_limit(request):
+                    del reports[index]
+                    refusals[index] = ReportResult(
+                        ReportReply([], [], self._verifier.store_generation, has_too_many_records=True)
+                    )
         generation = self._verifier.store_generation
         for index in await self._verifier.find_incomplete_reports(
             {index: requests[index] for index in reports}
@@ -85,6 +91,15 @@ class OutcomeRecorder:
             if spooled and (nodes := self._context.group.list_stale_nodes(spooled.holders)):
                 return nodes
         return []
+
+    def _exceeds_record_limit(self, request: ReportRequest) -> bool:
+        """Reports that are being committed do not count yet, so the limit may be exceeded by their number."""
+        for completion in request.completions:
+            for use in completion.software:
+                table = self._context.get_campaign(completion.campaign).software
+                if not table.has_room(use, request.record_detail):
+                    return True
+        return False
 
     def _check_ledger_facts(self, request: ReportRequest, outcome: Completion | Failure) -> None:
         """Raises REVOKED if `outcome` rests on an entry that a restore from a backup has removed."""

@@ -36,7 +36,7 @@ class PackVerifier:
             or (self._auditor.has_store_changed and request.store_generation != generation)
             for completion in request.completions
             if get_campaign(completion.campaign).is_assigned(completion.block, completion.epoch)
-            for pack in completion.packs
+            for pack in completion.list_files()
         ]
         # Another upload by the same worker would add no copy.
         if files := [pack for index, pack in packs if self._has_too_few_copies(requests[index])]:

@@ -17,6 +17,7 @@ FAILURE_CAUSES = {
 
 def describe_block_files(seal: Seal, options: FetchOptions, *, with_inputs: bool) -> BlockFiles:
     sizes = {FileKind.PUBLISHED: seal.published_bytes, FileKind.INPUT: seal.input_bytes if with_inputs else 0}
+    sizes[FileKind.DOCUMENT] = seal.record_count
     return BlockFiles(seal.manifest, tuple(kind for kind, size in sizes.items() if size), options)
 
 
