@@ -40,7 +40,7 @@ def test_a_cancellation_at_the_end_of_a_term_stops_the_server():
     async def cancel_server():
         group = mock.Mock(wait_for_leadership=mock.AsyncMock(side_effect=[1]))
         server = RegistryServer(
-            "node", mock.MagicMock(), mock.Mock(), group, mock.Mock(), mock.Mock(), mock.Mock()
+            "node", mock.MagicMock(), mock.Mock(), group, mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock()
         )
         server._run_services = run_services
         await check_cancellation(server.run())

@@ -17,6 +17,7 @@ from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.store.client import StoreClient
 
 _RULES = "skyledger.ledger.rules"
+_CHECK_SITE_STATE = "skyledger.node.rejoin.RejoinMonitor.check_site_state"
 _DESCRIBE_RETENTION = "skyledger.ledger.retention.describe_retention"
 _GET_READABLE_MANIFEST = "skyledger.registry.campaign.SiteCampaign.get_readable_manifest"
 
@@ -108,6 +109,10 @@ def _take_over_only_when_all_is_sealed(balancer, owner):
     return _plan_demand(balancer, owner) if is_idle else []
 
 
+async def _trust_own_state(monitor):
+    return not monitor.is_rejoining
+
+
 MUTATIONS = {
     "no_r2_copies": {
         "skyledger.worker.service.StoreClient": _create_single_copy_client,
@@ -155,6 +160,9 @@ MUTATIONS = {
     },
     "no_spool_restore": {"skyledger.registry.spool.RowSpool.restore_files": None},
     "stale_spool_receipts": {"skyledger.raft.leader.Leader.is_current_nonce": lambda *_: True},
+    "no_r12_gate": {"skyledger.registry.leader.rejoin_gate.RejoinGate.admit": lambda *_: None},
+    "no_r12_rejoin": {_CHECK_SITE_STATE: mock.AsyncMock(return_value=True)},
+    "no_r12_majority": {_CHECK_SITE_STATE: _trust_own_state},
     "no_r13": {
         "skyledger.net.validation.PeerValidator.find_mismatch": lambda *_: None,
         # R12.9 would otherwise stop the foreign node before the monitor sees its messages take effect.

@@ -13,6 +13,7 @@ from tests.simulation import (
     test_overload,
     test_publication,
     test_recovery,
+    test_site_restore,
     test_site_storage_views,
     test_stalls,
     test_successors,
@@ -34,6 +35,13 @@ CASES = [
     ("no_r9_epochs", "R9", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("no_r9_stale", "R9", test_outages.test_a_cut_off_site_keeps_working_with_a_frozen_view),
     ("r10_trusts_receipts", "R10", test_publication.test_a_file_at_only_one_site_delays_the_release),
+    (
+        "no_r12_rejoin",
+        "R12.10",
+        test_site_restore.test_a_rejoining_site_refuses_the_result_of_an_excluded_job,
+    ),
+    ("no_r12_gate", "R12.10", test_site_restore.test_a_rejoining_site_proposes_nothing_and_reports_the_cause),
+    ("no_r12_majority", "R12.10", test_site_restore.test_a_node_that_was_down_does_not_end_its_peers_rejoin),
     ("no_r13", "R13", partial(test_identity.test_foreign_node_that_starts_in_isolation_raises_no_term, 1)),
     ("no_r14", "R14", test_upgrade.test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced),
     (

@@ -5,13 +5,22 @@ import errno
 from unittest import mock
 
 import pytest
+from pyroaring import BitMap
 
+from skyledger.client.lookup import find_image_jobs
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.net.rpc import RpcError
+from skyledger.protocol.control import ExcludeJobs
+from skyledger.protocol.jobs import encode_job_sets
+from skyledger.protocol.ledger import Rejoin
 from skyledger.raft.nonces import get_incarnation
+from skyledger.registry.entries import PlanHeld
 from skyledger.registry.spool import RowSpool
+from tests.simulation.cluster import CAMPAIGN
+from tests.simulation.invariants.violations import check_rule
 from tests.simulation.scripting import count_done_jobs, simulate_cluster
-from tests.simulation.settings import LYRA, ONLY_LYRA
+from tests.simulation.settings import LYRA, ONLY_LYRA, WESTHAVEN, build_shared_expander
 
 pytestmark = pytest.mark.slow
 
@@ -40,6 +49,14 @@ async def elect_leader(cluster, host):
         await asyncio.sleep(3)
 
 
+async def get_refusal(propose):
+    try:
+        await propose()
+    except RpcError as error:
+        return str(error)
+    return ""
+
+
 async def reboot_hosts(hosts):
     for host in hosts:
         host.lose_power()
@@ -54,6 +71,61 @@ async def test_a_restored_site_starts_no_job_until_it_has_rejoined_the_ledger(cl
     cluster.add_worker(LYRA, 2)
     await asyncio.sleep(15)
     assert cluster.find_leader(LYRA) and not cluster.pipeline.start_counts
+    cluster.heal_site(LYRA)
+    await cluster.finish_campaign()
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_rejoining_site_refuses_the_result_of_an_excluded_job(cluster):
+    """Lyra misses the exclusion, as if the restore had removed it. Its worker survives the restore."""
+    exposure_id = int(cluster.plan.exposures.ids[0])
+    (job,) = find_image_jobs(build_shared_expander(cluster.plan), exposure_id, 0)
+    cluster.pipeline.first_start_delays_s[exposure_id, 0] = 10
+    cluster.add_worker(LYRA, 2)
+    await cluster.submit_campaign()
+    await cluster.wait_until(lambda: cluster.pipeline.start_counts[exposure_id, 0], "the job runs")
+    cluster.isolate_site(LYRA)
+    restart_as_restored(cluster.list_hosts(LYRA, Role.REGISTRY))
+    job_sets = encode_job_sets({job.block: BitMap([job.job])})
+    await asyncio.sleep(5)
+    await cluster.operators[WESTHAVEN].commit_action(CAMPAIGN, ExcludeJobs(job_sets), "satellite trail")
+    done_job_count = count_done_jobs(cluster)
+    await asyncio.sleep(20)
+    check_rule("R12.10", count_done_jobs(cluster) == done_job_count, "a rejoining site committed a result")
+    cluster.heal_site(LYRA)
+    await cluster.finish_campaign()
+    records = await cluster.operators[LYRA].get_records()
+    assert sum(record.seal.excluded_job_count for record in records.blocks) == 1
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_rejoining_site_proposes_nothing_and_reports_the_cause(cluster):
+    restart_as_restored(await submit_and_isolate(cluster))
+    cluster.add_worker(LYRA, 2)
+    await asyncio.sleep(40)
+    services = cluster.find_leader(LYRA).node._registry_server._services
+    for propose in (
+        lambda: services.context.commit_entry(PlanHeld(CAMPAIGN)),
+        lambda: services.controller._link.propose_command(Rejoin()),
+    ):
+        check_rule(
+            "R12.10", "lyra was restored" in await get_refusal(propose), "the gate admitted a proposal"
+        )
+    status = await cluster.operators[LYRA].get_status()
+    assert status.stale and ["lyra was restored" in problem for problem in status.problems] == [True]
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_node_that_was_down_does_not_end_its_peers_rejoin(cluster):
+    unmarked_host, *others = await submit_and_isolate(cluster)
+    unmarked_host.kill(reboot=True)
+    restart_as_restored(others)
+    unmarked_host.start()
+    await asyncio.sleep(5)
+    await elect_leader(cluster, unmarked_host)
+    cluster.add_worker(LYRA, 2)
+    await asyncio.sleep(15)
+    check_rule("R12.10", not cluster.pipeline.start_counts, "a rejoining site started a job")
     cluster.heal_site(LYRA)
     await cluster.finish_campaign()
 

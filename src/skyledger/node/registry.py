@@ -111,7 +111,7 @@ class RegistryNode:
             self.registry,
             self.ledger,
             self._spool,
-            lambda: self._rejoin_monitor.is_rejoining,
+            self._rejoin_monitor.check_site_state,
         )
         self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
         self._leadership_monitors = [

@@ -1,8 +1,7 @@
-"""Tracks whether a restore may have removed decisions from the site's copy of the ledger."""
+"""R12.10: tracks whether a restore may have removed decisions from the site's copy of the ledger."""
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any
 
 from skyledger.ledger.machine import LedgerMachine
@@ -21,7 +20,8 @@ POLL_TIMEOUT_S = 2.0
 class RejoinMonitor:
     """A restored site starts with a blank ledger replica on every node.
 
-    Any other blank node has a peer that is not rejoining, so a cut-off site keeps working (P3).
+    The site's log is current while a majority is not rejoining, so a cut-off site with one blank node keeps
+    working (P3). One such node proves nothing: it may have been down before its peers were restored.
     The replica may vote long before the site's copy is current, so a marker file persists the state.
     """
 
@@ -62,8 +62,21 @@ class RejoinMonitor:
             await self._retry_disk_call(lambda: write_file(self._disk, self._marker_path, b""))
 
     async def run(self) -> None:
+        await asyncio.gather(self._wait_for_copy(), self._wait_for_peers(), self._remove_markers())
+
+    async def check_site_state(self) -> bool:
+        """Return whether a majority of the site's registry nodes says that it is not rejoining."""
         peers = self._registry_group.peers
-        await asyncio.gather(self._wait_for_copy(), self._remove_markers(), *map(self._poll_peer, peers))
+        missing_count = len(peers) // 2 + self.is_rejoining
+        polls = [asyncio.create_task(self._is_peer_current(peer)) for peer in peers]
+        try:
+            for poll in asyncio.as_completed(polls):
+                if not (missing_count := missing_count - await poll):
+                    return True
+            return False
+        finally:
+            for task in polls:
+                task.cancel()
 
     def _list_markers(self) -> list[str]:
         return [name for name in self._disk.list_directory("") if name.startswith(MARKER_PREFIX)]
@@ -89,12 +102,18 @@ class RejoinMonitor:
             await asyncio.sleep(POLL_INTERVAL_S)
         self.is_rejoining = False
 
-    async def _poll_peer(self, peer: str) -> None:
-        while self.is_rejoining:
-            with suppress(RpcError):
-                status = await self._network.call(peer, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
-                self.is_rejoining &= status.is_rejoining
+    async def _wait_for_peers(self) -> None:
+        """Only a voter has the peers' log, which they lose if they are restored next."""
+        while self.is_rejoining and not (self._registry_group.is_voter and await self.check_site_state()):
             await asyncio.sleep(POLL_INTERVAL_S)
+        self.is_rejoining = False
+
+    async def _is_peer_current(self, peer: str) -> bool:
+        try:
+            status = await self._network.call(peer, GET_NODE_STATUS, None, timeout_s=POLL_TIMEOUT_S)
+        except RpcError:
+            return False
+        return not status.is_rejoining
 
     async def _retry_disk_call(self, function: Callable[[], None]) -> None:
         """Run `function` in a thread, and repeat it while there is no free space or no free descriptor."""

@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 MAX_ROWS_REPLY_BYTES = 16 << 20
 CATCH_UP_TIMEOUT_S = 1.0
+REJOIN_POLL_INTERVAL_S = 0.25
 
 
 class _TermEndedError(Exception):
@@ -50,8 +51,9 @@ class RegistryServer:
         machine: RegistryMachine,
         ledger_replica: LedgerMachine,
         spool: RowSpool,
-        is_rejoining: Callable[[], bool] = lambda: False,
+        check_site_state: Callable[[], Awaitable[bool]],
     ) -> None:
+        """`check_site_state` returns whether the site's log is known to be current (R12.10)."""
         self._node = node
         self._cluster = cluster
         self._network = network
@@ -59,7 +61,7 @@ class RegistryServer:
         self._machine = machine
         self._ledger_replica = ledger_replica
         self._spool = spool
-        self._is_rejoining = is_rejoining
+        self._check_site_state = check_site_state
         self._started_at = get_time()
         self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
@@ -98,13 +100,14 @@ class RegistryServer:
         try:
             await self._run_services(term)
         except* _TermEndedError:
-            logger.info("term %d ended", term, extra={"term": term})
+            logger.info("the services of term %d ended", term, extra={"term": term})
         finally:
             self._services = None
             self._machine.observers.clear()
 
     async def _run_services(self, term: int) -> None:
         cluster, network, machine = self._cluster, self._network, self._machine
+        is_rejoining = not await self._check_site_state()
         async with StoreTaskGroup(ErrorCode.NOT_LEADER, f"term {term} has ended") as tasks:
             stores = StoreClient(network, cluster)
             context = LeaderContext(
@@ -118,13 +121,22 @@ class RegistryServer:
                 stores,
                 self._started_at,
                 tasks,
-                is_rejoining=self._is_rejoining,
+                is_rejoining=is_rejoining,
             )
             if context.is_current:
                 with network.busy_marker:
                     self._services = LeaderServices(context, self._ledger_replica)
-                await self._group.wait_for_step_down(term)
+                if is_rejoining:
+                    await self._wait_for_rejoin(context)
+                else:
+                    await self._group.wait_for_step_down(term)
             raise _TermEndedError
+
+    async def _wait_for_rejoin(self, context: LeaderContext) -> None:
+        """`run` then starts new services in the same term, so that no timer counts the wait."""
+        logger.warning("%s does no work until it has rejoined the ledger", context.site)
+        while context.is_current and not await self._check_site_state():
+            await asyncio.sleep(REJOIN_POLL_INTERVAL_S)
 
     def _route_to_leader(
         self,
@@ -136,6 +148,7 @@ class RegistryServer:
                 raise RpcError(
                     ErrorCode.NOT_LEADER, f"{self._node} is not the leader", leader=self._group.leader
                 )
+            self._services.context.gate.admit(method)
             return await select_handler(self._services)(caller, request)
 
         self._network.register_handler(method, handle_call)

@@ -17,6 +17,7 @@ from skyledger.raft.group import RaftGroup
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.leader.errors import ErrorReporter
+from skyledger.registry.leader.rejoin_gate import RejoinGate
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import wait_for_event
@@ -44,12 +45,12 @@ class LeaderContext:
     stores: StoreClient
     node_started_at: float
     tasks: asyncio.TaskGroup
-    # Whether a restore may have removed an exclusion, a pause or a fence from the site's copy of the ledger.
-    is_rejoining: Callable[[], bool] = lambda: False
+    is_rejoining: bool = False
     # Each is called for every site report, about five times per second.
     problem_sources: list[Callable[[], Iterable[Problem]]] = field(default_factory=list)
 
     def __post_init__(self) -> None:
+        self.gate = RejoinGate(self.site, is_closed=self.is_rejoining)
         self._batch_lock = asyncio.Lock()
         self._turn_item_count = 0
         self.errors = ErrorReporter(self.node)
@@ -68,6 +69,7 @@ class LeaderContext:
     def commit_entry(self, entry: Entry, version: int | None = None) -> Awaitable[CompletionResult | None]:
         """Append `entry` now. A future needs no task of its own, unlike a coroutine in `gather`."""
         self._check_term()
+        self.gate.admit(entry)
         return self.group.propose(ENTRY_CODEC.encode(entry, version or self.machine.cluster_version))
 
     async def wait_for_batch_turn(self, item_count: int) -> None:

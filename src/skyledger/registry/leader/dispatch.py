@@ -42,7 +42,7 @@ class Dispatcher:
         self._lease_ids = itertools.count(context.term << 32)
         self._held_batches: dict[str, asyncio.Event] = {}  # By front end.
         self._has_offers = asyncio.Event()
-        self._machine = DispatchMachine(context.machine, self._lease_ids, get_time(), context.is_rejoining)
+        self._machine = DispatchMachine(context.machine, self._lease_ids, get_time())
         self._restart_at: float | None = None  # Set after an unexpected exception.
 
     def start(self) -> None:
@@ -74,10 +74,6 @@ class Dispatcher:
     @property
     def is_paused(self) -> bool:
         return self._machine.is_paused
-
-    @property
-    def is_rejoining(self) -> bool:
-        return self._context.is_rejoining()
 
     def list_front_end_stores(self) -> set[str]:
         return self._machine.sessions.list_stores()
@@ -152,9 +148,7 @@ class Dispatcher:
         except Exception as error:
             self._context.errors.report_error("the scheduler", error)
             self._restart_at = get_time() + RESTART_DELAY_S
-            self._machine = DispatchMachine(
-                self._context.machine, self._lease_ids, self._restart_at, self._context.is_rejoining
-            )
+            self._machine = DispatchMachine(self._context.machine, self._lease_ids, self._restart_at)
         instructions = self._machine.take_instructions()
         for front_end in instructions.answered_front_ends:
             if front_end != caller and front_end in self._held_batches:

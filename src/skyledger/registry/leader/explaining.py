@@ -130,8 +130,6 @@ class JobExplainer:
             return "waiting", f"needs {len(inputs)} of its {len(campaign.graph.inputs[block])} input blocks"
         if self.dispatcher.is_paused:
             return "paused", f"{'the campaign' if campaign.ledger.is_paused else f'site {site}'} is paused"
-        if self.dispatcher.is_rejoining:
-            return "waiting", f"{site} was restored, and starts no job until it has rejoined the ledger"
         if campaign.awaits_reuse(block):
             return "waiting", "a worker and a store have yet to find the reusable results of its block"
         detail = f"{scheduler.queue.count_jobs_before(block, job):,} job(s) come first"

@@ -62,6 +62,7 @@ class LedgerLink:
 
     async def propose_command(self, command: Command) -> Decision:
         """Return the decision, normally once the site's copy has it. After an error it is unknown (R8)."""
+        self._context.gate.admit(command)
         proposal = Proposal(self._context.site, time.time(), command)
         decision = await self._client.call(PROPOSE_COMMAND, proposal, timeout_s=PROPOSAL_TIMEOUT_S)
         await self._wait_for_copy(decision.sequence)

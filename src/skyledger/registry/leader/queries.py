@@ -132,7 +132,8 @@ class QueryHandler:
                 self._freezer.record_fresh_status(campaign, status)
             else:
                 await self._freezer.freeze_status(campaign, status)
-            if campaign is self._context.machine.latest_campaign:
+            # A rejoining leader hears no worker or store, so it would report them as missing.
+            if campaign is self._context.machine.latest_campaign and not self._context.is_rejoining:
                 activities = {site: aged.report.activity for site, aged in reports.items()}
                 status.add_problems(self._stalls.update_problems(status, activities, get_time()))
                 capacities = {site: aged.report.capacity for site, aged in reports.items()}

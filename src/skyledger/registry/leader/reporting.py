@@ -30,6 +30,11 @@ MAX_PROBLEMS_PER_SOURCE = 32
 MAX_REPORT_AGE_S = 0.2  # Below the peers' poll interval, so that each poll gets a new version.
 
 
+def _list_done_blocks(campaign: SiteCampaign) -> tuple[tuple[int, int, int], ...]:
+    records = campaign.ledger.records
+    return tuple((block, records[block].epoch, len(item.done)) for block, item in campaign.progress.items())
+
+
 class Reporter:
     def __init__(
         self,
@@ -84,6 +89,16 @@ class Reporter:
 
     def _build_report(self) -> SiteReport:
         context, campaign = self._context, self._context.machine.latest_campaign
+        if context.is_rejoining:  # The other services have not started.
+            return SiteReport(
+                site=context.site,
+                version=(context.term, next(self._versions)),
+                ledger_sequence=context.machine.ledger.sequence,
+                campaign=campaign.name if campaign else None,
+                done_blocks=_list_done_blocks(campaign) if campaign else (),
+                problems=(context.gate.build_problem(),),
+                ledger_age_s=self._link.age_s,
+            )
         scheduler = self._dispatcher.scheduler
         exhausted = scheduler.attributor.classify_all_jobs() if scheduler else {}
         problems = describe_waiting_jobs(campaign, exhausted) if campaign else []
@@ -126,9 +141,7 @@ class Reporter:
         return replace(
             report,
             campaign=campaign.name,
-            done_blocks=tuple(
-                (block, records[block].epoch, len(item.done)) for block, item in campaign.progress.items()
-            ),
+            done_blocks=_list_done_blocks(campaign),
             excluded_blocks=tuple(
                 (block, records[block].epoch, len(item.excluded))
                 for block, item in campaign.progress.items()

@@ -124,8 +124,6 @@ class Reuser:
             return None
         if machine.is_paused or campaign.ledger.is_paused or machine.site in machine.ledger.site_modes.fenced:
             return None
-        if self._context.is_rejoining():
-            return WORKER_REVIEW_INTERVAL_S
         if (self._candidates or self._failures) and not self._knows_environments(campaign):
             return WORKER_REVIEW_INTERVAL_S
         for block, failure in list(self._failures.items()):

@@ -82,6 +82,10 @@ class LeaderServices:
         repairer.readability_changed.add_callback(self.dispatcher.set_readability)
         repairer.probe_inputs_lost.add_callback(self.dispatcher.record_lost_probe_input)
 
+        if context.is_rejoining:  # The server replaces these services once the site has rejoined.
+            link.start()
+            peers.start()
+            return
         self.dispatcher.start()
         link.start()
         peers.start()

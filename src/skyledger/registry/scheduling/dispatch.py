@@ -7,7 +7,7 @@ an event touches only the workers that it names, and a tick reviews a fixed numb
 import heapq
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from skyledger.net.rpc import RpcError
@@ -38,15 +38,8 @@ class Instructions:
 
 
 class DispatchMachine:
-    def __init__(
-        self,
-        registry: RegistryMachine,
-        lease_ids: Iterator[int],
-        now: float,
-        is_rejoining: Callable[[], bool] = lambda: False,
-    ) -> None:
+    def __init__(self, registry: RegistryMachine, lease_ids: Iterator[int], now: float) -> None:
         self._registry = registry
-        self._is_rejoining = is_rejoining
         self._lease_ids = lease_ids
         self.sessions = SessionTable(registry.workers, now)
         self.leases = LeaseTable()
@@ -316,7 +309,7 @@ class DispatchMachine:
         site, modes = self._registry.site, self._registry.ledger.site_modes
         if site in modes.fenced or (site in modes.drained and self._draining_scheduler is not self.scheduler):
             return False
-        return self.knows_all_leases and not self.is_paused and not self._is_rejoining()
+        return self.knows_all_leases and not self.is_paused
 
     def follow_campaign(self) -> None:
         campaign = self._registry.latest_campaign
