@@ -28,7 +28,7 @@ from skyledger.cli.common import (
     warn_if_stale,
 )
 from skyledger.client.operator import OperatorClient
-from skyledger.release.trace.model import Trace, TracedImage, TracedPatch
+from skyledger.release.trace.model import FileReaders, Trace, TracedImage, TracedPatch
 from skyledger.release.trace.prov import build_prov_document
 from skyledger.release.trace.tracer import Page, Tracer, connect_tracer, find_object_campaign
 from skyledger.system.errors import InputError, SkyledgerError
@@ -48,7 +48,7 @@ def show_trace(
     exposure_id: ExposureOption = None,
     detector: DetectorOption = None,
     file: Annotated[
-        str | None, typer.Option("--file", help="The path or SHA-256 of an external input.")
+        str | None, typer.Option("--file", help="The path or SHA-256 of a file that jobs may have read.")
     ] = None,
     release_directory: Annotated[
         Path | None, typer.Option("--release", help="An exported release to read instead of the cluster.")
@@ -111,7 +111,7 @@ def show_trace(
 def _parse_file_key(text: str) -> str:
     if re.fullmatch("[0-9a-fA-F]{64}", text):
         return text.lower()
-    return text if os.path.isabs(text) else os.path.abspath(text)
+    return text if text.startswith(("/", "{")) else os.path.abspath(text)
 
 
 def _check_reachable(trace: Trace) -> None:
@@ -136,12 +136,9 @@ def _format_trace(trace: Trace) -> Iterator[str]:
             f"with {impact.catalog_row_count:,} objects{uncounted if impact.uncounted_patch_count else ''}"
         )
     if readers := trace.readers:
-        counts = f"{readers.image_job_count:,} image jobs and {readers.patch_job_count:,} patch jobs"
-        yield f"{counts} read {readers.file}"
-        if readers.unaccepted_block_count:
-            yield f"{readers.unaccepted_block_count:,} blocks are not accepted, and were not searched"
+        yield from _format_readers(readers)
         for patch in trace.patches:
-            if any(readers.file in file.values() for file in _get_external_inputs(patch).values()):
+            if patch.patch in readers.reading_patches:
                 yield from (_format_patch(patch), *_format_external_inputs(patch))
     if impact or readers:
         patches = {patch.patch: patch for patch in trace.patches}
@@ -154,6 +151,25 @@ def _format_trace(trace: Trace) -> Iterator[str]:
         yield from (f"  {line}" for image in trace.images for line in _format_image(image))
     if trace.next_offset is not None:
         yield f"More image jobs follow: pass --offset {trace.next_offset}, or --limit 0 for all."
+
+
+def _format_readers(readers: FileReaders) -> Iterator[str]:
+    counts = f"{readers.image_job_count:,} image jobs and {readers.patch_job_count:,} patch jobs"
+    is_complete = not (
+        readers.unobserved_job_count or readers.unaccepted_block_count or readers.unreachable_block_count
+    )
+    if readers.image_job_count or readers.patch_job_count or is_complete:
+        yield f"{counts} read {readers.file}"
+    else:
+        yield f"it is unknown whether any job read {readers.file}"
+    yield from (f"  recorded as {name}, SHA-256 {digest}" for name, digest in readers.recorded_files)
+    if readers.unobserved_job_count:
+        yield (
+            f"{readers.unobserved_job_count:,} jobs may have read it without a record: they ran unobserved "
+            "or before cluster version 5, or `environment` or `unchecked_inputs` omitted some of their files"
+        )
+    if readers.unaccepted_block_count:
+        yield f"{readers.unaccepted_block_count:,} blocks are not accepted, and were not searched"
 
 
 def _format_patch(patch: TracedPatch) -> str:

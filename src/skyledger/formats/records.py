@@ -1,14 +1,17 @@
 """Single rows of a manifest, as messages."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from skyledger.formats.columns import convert_to_numpy
 from skyledger.formats.external import find_file_readers, list_search_columns, read_external_files
 from skyledger.formats.manifest import Manifest, format_pack_column
 from skyledger.formats.row_groups import RowGroups
+from skyledger.formats.software import USE_COLUMNS, factorize_uses
 from skyledger.protocol.trace import JobRecord, OutputRecord, RowSelection, RowsState, SelectedRows
+from skyledger.software.search import RecordSearch
 
 
 def list_index_columns(manifest: Manifest, selection: RowSelection) -> list[str]:
@@ -17,6 +20,7 @@ def list_index_columns(manifest: Manifest, selection: RowSelection) -> list[str]
         *(("exposure_id", "detector") if selection.images else ()),
         *(("catalog_row_count",) if selection.counted_jobs else ()),
         *(list_search_columns(manifest.file.schema.names, key) if (key := selection.external_file) else ()),
+        *(name for name in USE_COLUMNS if key and name in manifest.file.schema.names),
     ]
 
 
@@ -31,16 +35,35 @@ def find_jobs(manifest: Manifest, selection: RowSelection) -> list[int]:
 
 
 def select_rows(
-    manifest: Manifest, selection: RowSelection, jobs: list[int], state: RowsState
+    manifest: Manifest,
+    selection: RowSelection,
+    jobs: list[int],
+    state: RowsState,
+    searches: Mapping[str, RecordSearch] | None = None,
 ) -> SelectedRows:
-    """`jobs` is from `find_jobs`."""
-    readers = []
-    if key := selection.external_file:
-        readers = find_file_readers(
-            manifest.read_columns(list_search_columns(manifest.file.schema.names, key)), key
-        )
-    row_counts = _count_catalog_rows(manifest, selection.counted_jobs)
-    return SelectedRows(state, read_records(manifest, jobs), row_counts, readers)
+    """`jobs` is from `find_jobs`. `searches` has each record's answer for `external_file`, by digest."""
+    rows = SelectedRows(
+        state, read_records(manifest, jobs), _count_catalog_rows(manifest, selection.counted_jobs)
+    )
+    if not (key := selection.external_file):
+        return rows
+    table = manifest.read_all_columns(USE_COLUMNS)
+    uses, indexes = factorize_uses(table, manifest.records, manifest.header.site, "")
+    results = [
+        (searches or {}).get(use.digest) or RecordSearch({}, is_complete=not use.is_label) for use in uses
+    ]
+    # The last items are for `NO_USE`.
+    is_reader = np.array([*(bool(result.files) for result in results), False])[indexes]
+    is_complete = np.array([*(result.is_complete for result in results), True])[indexes]
+    if not key.startswith("{"):  # Only records have such names.
+        input_columns = manifest.read_columns(list_search_columns(manifest.file.schema.names, key))
+        is_reader[find_file_readers(input_columns, key)] = True
+    return replace(
+        rows,
+        file_readers=np.flatnonzero(is_reader).tolist(),
+        recorded_files=sorted({item for result in results for item in result.files.items()}),
+        unobserved_job_count=int((~is_reader & ~is_complete).sum()),
+    )
 
 
 def _count_catalog_rows(manifest: Manifest, jobs: Sequence[int]) -> list[int]:

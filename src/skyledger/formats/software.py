@@ -53,3 +53,8 @@ def select_named_records(table: pa.Table, records: Sequence[FileRef]) -> list[Fi
     files = {file.digest.hex(): file for file in records}
     named_digests = (digests[code] for code in sort_unique(codes[codes < len(digests)]).tolist())
     return [files[digest] for digest in named_digests if digest in files]
+
+
+def format_record_path(digest: str) -> str:
+    """Return the path of a record in an exported release."""
+    return f"software/{digest}.json.zlib"

@@ -63,6 +63,8 @@ class SelectedRows(Message, frozen=True):
     records: list[JobRecord] = []
     catalog_row_counts: list[int] = []
     file_readers: list[int] = []  # The jobs that read `external_file`.
+    recorded_files: list[tuple[str, str]] = []  # Its names and digests in those jobs' software records.
+    unobserved_job_count: int = 0  # The other jobs that may have read it.
 
 
 class RowQuery(Message, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import mmap
 from collections.abc import Sequence
 
+from cachetools import LRUCache
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -25,6 +26,8 @@ from skyledger.protocol.storage import READ_ROWS, RowsRequest, SealRequest
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.trace import QUERY_TIMEOUT_S, JobRecord, RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
+from skyledger.software.records import MAX_RECORD_COUNT, Record
+from skyledger.software.search import RecordSearch, search_record
 from skyledger.store.client import StoreClient
 from skyledger.store.sealing import read_sources
 from skyledger.system.concurrency import gather_results
@@ -38,6 +41,8 @@ class RowExtractor:
         self._network = network
         self._stores = stores
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_EXTRACTIONS)
+        # By record and key. Most blocks name the same few records.
+        self._searches: LRUCache[tuple[FileRef, str], RecordSearch] = LRUCache(MAX_RECORD_COUNT)
 
     async def extract_rows(self, _caller: Identity, extractions: list[RowExtraction]) -> list[SelectedRows]:
         if len(extractions) != 1:
@@ -66,7 +71,17 @@ class RowExtractor:
         await copy.load_ranges(groups.locate_columns(list_index_columns(manifest, selection)))
         jobs = await asyncio.to_thread(find_jobs, manifest, selection)
         await copy.load_ranges(groups.locate_rows(jobs))
-        return await asyncio.to_thread(select_rows, manifest, selection, jobs, extraction.state)
+        searches = {}
+        if key := selection.external_file:
+            searches = {item.digest.hex(): await self._search_record(item, key) for item in manifest.records}
+        return await asyncio.to_thread(select_rows, manifest, selection, jobs, extraction.state, searches)
+
+    async def _search_record(self, file: FileRef, key: str) -> RecordSearch:
+        if (search := self._searches.get((file, key))) is None:
+            contents = await self._stores.read_file(file)
+            search = await asyncio.to_thread(lambda: search_record(Record.decode(contents), key))
+            self._searches[file, key] = search
+        return search
 
     async def _read_logged_row(self, request: SealRequest, job: int) -> list[JobRecord]:
         """Find the first completion with `job` (R3), and read it as if it were a whole block."""

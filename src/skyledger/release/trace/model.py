@@ -36,13 +36,16 @@ class Impact(msgspec.Struct, kw_only=True):
 
 
 class FileReaders(msgspec.Struct, kw_only=True):
-    """Totals of the accepted jobs that read an external input, on every page."""
+    """Totals of the accepted jobs that read a file, on every page."""
 
     file: str  # A path or a SHA-256.
     image_job_count: int
     patch_job_count: int
     unaccepted_block_count: int  # Unaccepted and unreachable blocks were not searched.
     unreachable_block_count: int
+    unobserved_job_count: int  # Other jobs that may have read it, because their records are incomplete.
+    recorded_files: list[tuple[str, str]]  # Its names and SHA-256 digests in software records.
+    reading_patches: list[int]  # On this page. The trace's other patches only overlap its images.
 
 
 class Trace(msgspec.Struct, kw_only=True):

@@ -130,6 +130,9 @@ class Tracer:
             patch_job_count=sum(counts[: graph.shard_count]),
             unaccepted_block_count=states["unaccepted"],
             unreachable_block_count=states["unreachable"],
+            unobserved_job_count=sum(rows.unobserved_job_count for rows in replies),
+            recorded_files=sorted({item for rows in replies for item in rows.recorded_files}),
+            reading_patches=sorted(patches),
         )
         return trace
 
