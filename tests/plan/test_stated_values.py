@@ -167,3 +167,27 @@ def test_sexagesimal_format_in_a_name_is_applied(load_table, name, value, expect
 def test_comma_is_a_decimal_mark_only_if_the_positions_have_no_point(load_table, ra, expected):
     survey = load_table(f"id\tra\tdec\tvisits\n1\t{ra}\t20\t7,10\n")
     assert survey.rows.get_row(0, 0)["visits"] == expected
+
+
+@pytest.mark.parametrize("text", ["9007199254740992.0", f"{2.0**60:f}", f"{2.0**60:.18e}"])
+def test_printed_float_is_not_an_exact_id(load_table, text):
+    with pytest.raises(InputError, match=r"line 2: id = .* may have been rounded"):
+        load_table(f"id,ra,dec\n{text},150,20\n")
+
+
+def test_decimal_ids_that_no_float_equals_are_exact(load_table):
+    survey = load_table(f"id,ra,dec\n{2**60}.000,150,20\n{2**60 + 1}.000,150,20\n")
+    assert survey.exposures.ids.tolist() == [2**60, 2**60 + 1]
+
+
+def test_half_precision_id_is_refused(load_table):
+    with pytest.raises(InputError, match="may have been rounded"):
+        load_table({"id": np.array([2049], np.float16), "ra": [150], "dec": [20]})
+
+
+@pytest.mark.parametrize("convert", [pa.array, np.ma.array])
+def test_times_keep_their_nanoseconds(convert):
+    texts = ["2025-01-01T03:04:05.000000001", "2025-01-01T03:04:05"]
+    exact, whole = (Column("t", convert(np.array([text, "NaT"], "datetime64[ns]"))).values for text in texts)
+    assert exact == [texts[0], None]
+    assert (whole[0].isoformat(), whole[1]) == (texts[1], None)

@@ -14,7 +14,7 @@ from astropy.io.votable import parse_single_table
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.formats.rows_header import TableSummary
 from skyledger.plan.healpix import compute_centers
-from skyledger.release import building
+from skyledger.release import building, leaf_index
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import ReleaseRefusedError
@@ -217,3 +217,17 @@ def test_cone_of_a_converted_catalog_has_uuid_and_json_columns(table_campaign, t
     assert reply.status_code == 200, reply.text
     rows = parse_single_table(io.BytesIO(reply.content)).array
     assert (set(rows["flux"]), set(rows["notes"])) == ({1, 1.5}, {"{}"})
+
+
+@pytest.mark.slow
+def test_times_of_several_units_are_exported(build_campaign, tmp_path, monkeypatch):
+    # The fake jobs report no summaries, whereas a worker reports that no time is out of range.
+    monkeypatch.setattr(
+        leaf_index, "read_large_integer_columns", lambda manifest, _: [[]] * manifest.job_count
+    )
+    columns = pa.array([20_000], pa.date32()), pa.array([1], pa.timestamp("ns"))
+    campaign = build_campaign(*(build_dependent_table(time=column) for column in columns))
+    directory = campaign.publish_and_export(tmp_path / "release")
+    times = {(row["patch"] % 2, row["time"].isoformat()) for row in read_rows(directory)}
+    assert times == {(0, "2024-10-04T00:00:00"), (1, "1970-01-01T00:00:00.000000001")}
+    assert verify_release(directory).problems == []

@@ -51,7 +51,8 @@ async def test_later_catalogs_are_converted_or_fail_until_an_update(cluster: Sim
     await wait_until_blocked(cluster)
     assert await list_causes(cluster) == [
         "OutputError: the catalog of patch <n> differs from earlier patches: "
-        "column 'flux' has type string, expected double; column 'flag' is missing"
+        "column 'flux' has type string, expected double; column 'flag' is missing; "
+        "return one schema, or declare it in catalog_columns"
     ]
     cluster.pipeline.build_columns = build_convertible_columns
     await update_pipeline(cluster)

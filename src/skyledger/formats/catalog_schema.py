@@ -14,9 +14,12 @@ from skyledger.formats.catalog import (
     rewrite_leaf,
 )
 from skyledger.formats.numeric_types import (
+    find_rounded_integer,
     has_large_integer,
+    is_numeric,
     is_subtype,
     list_large_integer_columns,
+    pair_item_types,
     promote_types,
     replace_numeric_types,
 )
@@ -48,7 +51,7 @@ def hash_schema(schema: pa.Schema) -> bytes:
 
 
 def format_compatible_schema(schema: pa.Schema, large_columns: Collection[str] = ()) -> str:
-    """Return equal text for schemas that differ only in their order, or in the types of small numbers."""
+    """Return equal text for schemas that differ only in their order, or in types that can widen."""
     columns = (
         f"{format_column(field)} (large)"
         if field.name in large_columns
@@ -61,7 +64,7 @@ def format_compatible_schema(schema: pa.Schema, large_columns: Collection[str] =
 def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
     """Return `leaf` with `schema`. A `ValueError` names the columns that differ.
 
-    A numeric column that does not fit keeps its type, if publication can widen both.
+    A column that does not fit keeps its type, if publication can widen both.
     """
     expected, actual = pa.ipc.read_schema(pa.py_buffer(schema.columns)), read_leaf_schema(leaf)
     table = decode_table(leaf)
@@ -81,7 +84,7 @@ def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
     if len(errors) > MAX_LISTED_COLUMNS:
         errors[MAX_LISTED_COLUMNS:] = [f"{len(errors) - MAX_LISTED_COLUMNS} more columns differ"]
     if errors:
-        raise ValueError("; ".join(errors))
+        raise ValueError("; ".join([*errors, "return one schema, or declare it in catalog_columns"]))
     fields = [field.with_type(column.type) for field, column in zip(expected, columns, strict=True)]
     return rewrite_leaf(pa.Table.from_arrays(columns, schema=pa.schema(fields)))
 
@@ -106,7 +109,12 @@ def unify_schemas(schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, 
                     f"but patch {patch} has {format_column(field)}"
                 )
                 if _promote_fields(other, field, has_large_integers=False) is not None:
-                    cause += f", and patch {large_columns[field.name]} may have integers beyond 2^53"
+                    cause += f", and patch {large_columns[field.name]} may have "
+                    cause += (
+                        "times outside the years 1678 to 2261"
+                        if pa.types.is_temporal(field.type)
+                        else "integers beyond 2^53"
+                    )
                 raise ValueError(cause)
             if promoted.type != other.type:
                 fields[field.name], sources[field.name] = promoted, (patch, field)
@@ -173,16 +181,15 @@ def _convert_column(
         raise ValueError(f"has unit {unit!r}, expected {expected_unit!r}")
     is_large = is_expected_large or any(map(has_large_integer, column.chunks))
     can_widen &= promote_types(actual.type, expected.type, has_large_integers=is_large) is not None
-    if _is_exact_cast(actual.type, expected.type):
+    rounded = find_rounded_integer(column, expected.type)
+    if rounded is None and _is_exact_cast(actual.type, expected.type):
         if _has_forbidden_nulls(column, expected.type):
             raise ValueError(f"has null list items, expected {expected.type}")
         with contextlib.suppress(pa.ArrowException):
-            converted = column.cast(expected.type)
-            # A large float must not become an integer, which no later leaf could widen.
-            if is_large or not can_widen or not any(map(has_large_integer, converted.chunks)):
-                return converted
+            return column.cast(expected.type)
     if not can_widen:
-        raise ValueError(f"has type {actual.type}, expected {expected.type}")
+        cause = "" if rounded is None else f", and {rounded:.0f} may be a rounded integer"
+        raise ValueError(f"has type {actual.type}, expected {expected.type}{cause}")
     return column
 
 
@@ -191,9 +198,11 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
     types = pa.types
     if source == target or types.is_null(source):
         return True
-    if types.is_list(source) and types.is_list(target):
-        return _is_exact_cast(source.value_type, target.value_type)
+    if (pairs := pair_item_types(source, target)) is not None:
+        return all(_is_exact_cast(*pair) for pair in pairs)
+    if not is_numeric(source):  # Arrow would truncate a time to its date.
+        is_same_kind = replace_numeric_types(source) == replace_numeric_types(target)
+        return is_same_kind and not types.is_date(target)
     if types.is_floating(source) and types.is_floating(target):
         return bool(source.bit_width < target.bit_width)
-    is_checked = types.is_integer(target) or target in (pa.float32(), pa.float64())
-    return is_checked and bool(types.is_integer(source) or types.is_floating(source))
+    return bool(types.is_integer(target) or target in (pa.float32(), pa.float64()))

@@ -1,5 +1,6 @@
 """Adapts a catalog's columns to a leaf, which stores Parquet's types and no Arrow schema."""
 
+import contextlib
 from collections.abc import Iterator
 
 import numpy as np
@@ -16,6 +17,29 @@ _LARGE_TYPES = {pa.binary(): pa.large_binary(), pa.string(): pa.large_string()}
 _VARIABLE_SIZE_TYPE_IDS = {column_type.id for pair in _LARGE_TYPES.items() for column_type in pair}
 _VIEW_TYPES = {pa.binary_view(): pa.large_binary(), pa.string_view(): pa.large_string()}
 _PARQUET_EXTENSIONS = ("arrow.uuid", "arrow.json")
+
+
+def use_portable_types(table: pa.Table) -> pa.Table:
+    """Replace float16 and nanoseconds, which Spark cannot read, in each column where no value changes."""
+    for index, column_type in enumerate(table.schema.types):
+        if (portable_type := _get_portable_type(column_type)) != column_type:
+            with contextlib.suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+                column = table.column(index).cast(portable_type)
+                table = table.set_column(index, table.field(index).with_type(portable_type), column)
+    return table
+
+
+def _get_portable_type(column_type: pa.DataType) -> pa.DataType:
+    types = pa.types
+    if types.is_timestamp(column_type) and column_type.unit == "ns":
+        return pa.timestamp("us", column_type.tz)
+    if types.is_map(column_type) or types.is_union(column_type) or not column_type.num_fields:
+        return pa.float32() if types.is_float16(column_type) else column_type
+    fields = [column_type.field(index) for index in range(column_type.num_fields)]
+    converted = [field.with_type(_get_portable_type(field.type)) for field in fields]
+    if converted == fields:
+        return column_type
+    return pa.struct(converted) if types.is_struct(column_type) else pa.list_(converted[0])
 
 
 def convert_durations(table: pa.Table) -> pa.Table:

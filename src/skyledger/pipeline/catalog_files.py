@@ -28,13 +28,16 @@ _REQUEST = Request(
 )
 _GROUPED_NUMBER = r"^-?\d{1,3}([,.'\pZ]\d{3})*(\.\d+)?$"
 _DECIMAL_NUMBER = re.compile(r"-?[0-9]+\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?")
+_WHOLE_NUMBER = re.compile(r"(-?[0-9]{1,20})\.0*|-?[0-9]+")
 _AMBIGUOUS_INTEGER = r"^\D?[1-9]\d{0,2}[.,]000$"
 _INTEGER_TYPES = (pa.int64(), pa.uint64())
 _OTHER_TYPES = (
     pa.float64(),
     pa.bool_(),
     pa.date32(),
-    *(pa.timestamp(unit, zone) for zone in (None, "UTC") for unit in ("s", "ns")),
+    *(
+        pa.timestamp(unit, zone) for zone in (None, "UTC") for unit in ("us", "ns")
+    ),  # Spark cannot read nanoseconds.
 )
 
 
@@ -137,8 +140,8 @@ def _remove_zero_decimals(name: str, text: str | None) -> str | None:
 
 def _check_exact_integers(name: str, large_numbers: pa.ChunkedArray) -> None:
     for text in large_numbers.unique().to_pylist():
-        if text.lstrip("-").isdecimal() and int(text) != float(text):
+        if (match := _WHOLE_NUMBER.fullmatch(text)) and int(match[1] or text) != float(text):
             raise ValueError(
-                f"catalog column {name!r} would round {text}, since it also has floats; write only "
+                f"catalog column {name!r} would round {text}, since it has floats; write only plain "
                 "integers, or declare its type in catalog_columns"
             )

@@ -7,12 +7,18 @@ from collections.abc import Mapping
 
 import pyarrow as pa
 
-from skyledger.formats.leaf_columns import convert_durations
+from skyledger.formats.leaf_columns import convert_durations, use_portable_types
+from skyledger.formats.numeric_types import find_rounded_integer
 from skyledger.specs.pipeline import StageSpec
 from skyledger.tables.arrow import build_arrow_table, extract_columns, get_column_metadata
 from skyledger.tables.units import compute_unit_scale
 
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary())
+_TIME_TYPES = {
+    "date": pa.date32(),
+    "timestamp": pa.timestamp("us"),
+    "timestamp_utc": pa.timestamp("us", "UTC"),
+}
 
 
 def resolve_column_types(config: StageSpec, output: str = "catalog") -> dict[str, pa.DataType]:
@@ -20,7 +26,8 @@ def resolve_column_types(config: StageSpec, output: str = "catalog") -> dict[str
 
 
 def _resolve_type(alias: str) -> pa.DataType:
-    item_type = pa.type_for_alias(alias.removesuffix("[]"))
+    name = alias.removesuffix("[]")
+    item_type = _TIME_TYPES[name] if name in _TIME_TYPES else pa.type_for_alias(name)
     return pa.list_(item_type) if alias.endswith("[]") else item_type
 
 
@@ -33,7 +40,7 @@ def cast_catalog(table: pa.Table, types: Mapping[str, pa.DataType]) -> pa.Table:
     for name in ("ra", "dec"):
         table = _convert_to_degrees(table, name)
     if not types:
-        return table
+        return use_portable_types(table)
     if sorted(table.column_names) != sorted(types):
         raise ValueError(f"catalog has the columns {table.column_names}; catalog_columns has {list(types)}")
     table = convert_durations(table)
@@ -63,6 +70,11 @@ def cast_column(name: str, column: pa.ChunkedArray, target_type: pa.DataType) ->
     """Raises `ValueError` if a value would change by more than a float's rounding."""
     if column.type == target_type:
         return column
+    if (number := find_rounded_integer(column, target_type)) is not None:
+        raise ValueError(
+            f"catalog column {name!r} cannot be cast to {target_type}: {column.type} may have rounded "
+            f"{number:.0f}; return integers, such as pandas's Int64 if some are missing"
+        )
     try:
         return check_cast(name, column, column.cast(target_type))
     except pa.ArrowException as error:
@@ -78,12 +90,18 @@ def check_cast(name: str, column: pa.ChunkedArray, result: pa.ChunkedArray) -> p
         return result
     prefix = f"catalog column {name!r} cannot be cast to {result.type}"
     is_text = source.type in _TEXT_TYPES
-    if pa.types.is_temporal(source.type) and target.type != pa.string():
-        raise ValueError(f"{prefix}: {source.type} would lose its unit and epoch")
-    if pa.types.is_boolean(target.type) and not is_text:
+    if not (is_text or target.type == pa.string()) and _get_time_kind(source.type) != _get_time_kind(
+        target.type
+    ):
+        raise ValueError(f"{prefix}: {source.type} would lose its unit and epoch, or its time zone")
+    if pa.types.is_date(target.type) and not is_text:
+        is_changed = pc.not_equal(source, target.cast(source.type))
+    elif pa.types.is_boolean(target.type) and not is_text:
         source = source.cast(pa.float64(), safe=False)
         is_changed = pc.not_equal(source, target.cast(pa.float64()))
     elif pa.types.is_floating(target.type):
+        if is_text or pa.types.is_decimal(source.type):
+            _check_whole_numbers(prefix, source, target)
         # Only an infinite or zero result can come from an overflow or an underflow.
         is_extreme = pc.or_(pc.is_inf(target), pc.invert(target.cast(pa.bool_())))
         source = source.cast(pa.string() if is_text else pa.float64()).filter(is_extreme)
@@ -100,6 +118,30 @@ def check_cast(name: str, column: pa.ChunkedArray, result: pa.ChunkedArray) -> p
             f"{prefix}: {source.filter(is_changed)[0]} would become {target.filter(is_changed)[0]}"
         )
     return result
+
+
+def _get_time_kind(column_type: pa.DataType) -> object:
+    """Return equal values for the types of one kind of time, and False for a number."""
+    if pa.types.is_timestamp(column_type) or pa.types.is_date(column_type):
+        return "UTC" if getattr(column_type, "tz", None) else "local"
+    return pa.types.is_temporal(column_type)
+
+
+def _check_whole_numbers(prefix: str, source: pa.ChunkedArray, floats: pa.ChunkedArray) -> None:
+    """Like a column of integers, text or decimals that are all integers must not be rounded."""
+    import pyarrow.compute as pc
+
+    floats = floats.cast(pa.float64())
+    if not pc.any(is_large := pc.greater_equal(pc.abs(floats), 2.0**24)).as_py():
+        return
+    texts = source.cast(pa.string())
+    pattern = r"^-?\d{1,20}(\.0*)?$" if pa.types.is_decimal(source.type) else r"^-?\d{1,20}$"
+    if pc.all(pc.match_substring_regex(texts, pattern)).as_py():
+        for text, number in zip(
+            *(item.filter(is_large).to_pylist() for item in (texts, floats)), strict=True
+        ):
+            if int(text.partition(".")[0]) != number:
+                raise ValueError(f"{prefix}: {text} would become {number:.0f}")
 
 
 def _flatten_values(column: pa.ChunkedArray) -> pa.ChunkedArray:

@@ -27,6 +27,7 @@ UNCOVERED_CODE_MESSAGE = "which code_digest does not cover"  # In a failure that
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
 _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
 _CATALOG_TYPES = "bool|string|float32|float64|int8|int16|int32|int64|uint8|uint16|uint32|uint64"
+_CATALOG_TYPES += "|date|timestamp|timestamp_utc"
 _CATALOG_COLUMN = re.compile(rf"(.*\S) *: *((?:{_CATALOG_TYPES})(?:\[\])?)")
 _FUNCTION_REFERENCE = re.compile(r"\w+(\.\w+)*:\w+")
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from skyledger.config.credentials import (
     CREDENTIAL_REMEDY,
@@ -113,6 +113,8 @@ class Column:
         if isinstance(self.data, list):
             return self.data
         if hasattr(self.data, "dtype"):
+            if self.data.dtype.kind == "M":  # `tolist` would turn nanoseconds into integers.
+                return _convert_times(self.data)
             values = list(self.data.tolist())
             if self.data.dtype.hasobject:  # Variable-length arrays.
                 return [value.tolist() if hasattr(value, "dtype") else value for value in values]
@@ -120,9 +122,12 @@ class Column:
         import pyarrow as pa
 
         data = self.data
-        if pa.types.is_timestamp(data.type):  # A datetime cannot hold nanoseconds.
-            data = data.cast(pa.timestamp("us", data.type.tz), safe=False)
-        return list(data.to_pylist())
+        if not pa.types.is_timestamp(data.type):
+            return list(data.to_pylist())
+        times = data.cast(pa.timestamp("us", data.type.tz), safe=False)
+        if data.type.unit == "ns" and not times.cast(data.type).equals(data):
+            return _convert_times(data.to_numpy(zero_copy_only=False), "UTC" if data.type.tz else "naive")
+        return list(times.to_pylist())
 
     @property
     def unit(self) -> str:
@@ -198,6 +203,19 @@ class Table:
                 raise InputError(f"{self.path}: {self.describe_row(row)}: {column.name} has no value")
             parsed.append(result)
         return parsed
+
+
+def _convert_times(times: Any, timezone: Literal["naive", "UTC"] = "naive") -> list[Any]:
+    """Return a `datetime64` array as datetimes, or as ISO 8601 text if they would lose its nanoseconds."""
+    import numpy as np
+
+    times = np.ma.filled(times, np.datetime64("NaT"))
+    is_null, microseconds = np.isnat(times), times.astype("datetime64[us]")
+    if np.datetime_data(times.dtype)[0] != "ns":
+        return list(times.tolist())
+    if (is_null | (microseconds == times)).all():
+        return list(microseconds.tolist())
+    return list(np.ma.array(np.datetime_as_string(times, timezone=timezone), mask=is_null).tolist())
 
 
 def clean_value(value: Any) -> Any:

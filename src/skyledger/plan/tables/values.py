@@ -29,7 +29,9 @@ _DEGREE_FORMAT = re.compile(
 )
 _INTEGER = re.compile(r"([+-]?\d{1,19})(?:[.,]00?)?")
 _DECIMAL_NUMBER = re.compile(r"[+-]?\d{1,19}([.,]\d{3,}(?:[eE]\+[01]?\d)?)?")
-_FLOAT32_NAMES = ("float32", ">f4", "float")  # In numpy and in Arrow.
+# By a narrow float's name in numpy or in Arrow.
+_SIGNIFICAND_BITS = {"float32": 24, ">f4": 24, "float": 24, "float16": 11, "halffloat": 11}
+_LONG_DECIMAL = re.compile(r"[+-]?\d{16,19}[.,]0+|[+-]?\d[.,]\d{15,}[eE]\+1[5-8]")
 _FORMATTED_NUMBER = re.compile(r"\d(?:[.,]\d+)?[eE]\+\d+|\d{1,3}(?:[,'\s]\d{3})+(?:[.,]00?)?")
 # Neither matches leading zeros, long digit strings or a bare exponent, which occur in checksums.
 _PLAIN_INTEGER = re.compile(r"[+-]?(?:0|[1-9][0-9]{0,18})")
@@ -134,8 +136,10 @@ def normalize_integers(table: Table, column: Column) -> Column:
     """Remove the zero decimals of a column of integers, as a database's NUMBER or "%f" gives them."""
     value_types = set(map(type, column.values))
     if float in value_types:
-        is_single = str(getattr(column.data, "dtype", getattr(column.data, "type", ""))) in _FLOAT32_NAMES
-        table.parse_column(column, partial(_check_exact_integer, 24 if is_single else 53))
+        type_name = str(getattr(column.data, "dtype", getattr(column.data, "type", "")))
+        table.parse_column(column, partial(_check_exact_integer, _SIGNIFICAND_BITS.get(type_name, 53)))
+    if str in value_types:
+        _check_printed_floats(table, column)
     if value_types.isdisjoint((str, Decimal)):
         return column
     texts = (
@@ -154,6 +158,18 @@ def normalize_integers(table: Table, column: Column) -> Column:
             text, has_decimals = str(int(number)), True
         integers.append(text)
     return replace(column, data=integers) if has_decimals else column
+
+
+def _check_printed_floats(table: Table, column: Column) -> None:
+    """Refuse large integers with decimals, unless one of them shows by its digits that it was no float."""
+    numbers = {
+        text: Decimal(text.strip().replace(",", "."))
+        for text in column.values
+        if isinstance(text, str) and len(text) > 17 and _LONG_DECIMAL.fullmatch(text.strip())
+    }
+    large = {text.strip(): number for text, number in numbers.items() if abs(number) >= 1 << 53}
+    if large and all(number == Decimal(float(number)) for number in large.values()):
+        table.parse_column(column, lambda text: _check_exact_integer(53, float(large.get(text, 0))), True)
 
 
 def _check_exact_integer(bit_count: int, value: Any) -> bool:

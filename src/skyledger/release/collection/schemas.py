@@ -6,6 +6,7 @@ import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema
 from skyledger.formats.catalog_schema import format_compatible_schema
+from skyledger.formats.numeric_types import has_untyped_item
 from skyledger.formats.table_leaves import unify_leaf_schemas
 from skyledger.protocol.release import SchemaSample
 from skyledger.release import hats
@@ -21,7 +22,7 @@ def choose_schema(table: str, samples: Sequence[SchemaSample]) -> tuple[pa.Schem
         large_columns |= {name.decode(): int(patch) for name, patch in (schema.metadata or {}).items()}
         distinct.setdefault(format_schema(schema), (sample.patch, schema))
     # Workers convert the catalog's leaves, so any other difference is a defect.
-    if table == CATALOG_OUTPUT and len({format_compatible_schema(item) for _, item in distinct.values()}) > 1:
+    if table == CATALOG_OUTPUT and not _are_compatible([schema for _, schema in distinct.values()]):
         reasons = [
             f"catalog schemas differ: patch {patch} has columns {columns}"
             for columns, (patch, _) in distinct.items()
@@ -37,3 +38,10 @@ def choose_schema(table: str, samples: Sequence[SchemaSample]) -> tuple[pa.Schem
             f"run the patch jobs again in a new campaign that declares pipeline.patch.{key}"
         )
         raise ReleaseRefusedError([reason], is_permanent=True) from error
+
+
+def _are_compatible(schemas: Sequence[pa.Schema]) -> bool:
+    """An item that had no value in the first leaf, such as a struct's field, may have any type in others."""
+    untyped = {field.name for schema in schemas for field in schema if has_untyped_item(field.type)}
+    typed_schemas = (pa.schema(field for field in schema if field.name not in untyped) for schema in schemas)
+    return len(set(map(format_compatible_schema, typed_schemas))) <= 1
