@@ -31,6 +31,7 @@ class _Change(NamedTuple):
 class _Inode:
     content: bytearray = field(default_factory=bytearray)
     unsynced_changes: list[_Change] = field(default_factory=list)
+    synced_size: int = 0  # At the last fsync.
 
     def change_content(self, offset: int, data: bytes | None) -> None:
         end = None if data is None else offset + len(data)
@@ -122,6 +123,8 @@ class SimulatedFile:
 
     def write(self, offset: int, data: Buffer) -> None:
         inode, data = self._get_inode(), bytes(data)
+        if offset < inode.synced_size:
+            self._disk.observe_overwrite(self._path)
         size = len(inode.content)
         growth = self._disk.allocate_bytes(max(0, offset + len(data) - size))
         if prefix := data[: max(0, size + growth - offset)]:
@@ -130,7 +133,9 @@ class SimulatedFile:
             raise _create_error(errno.ENOSPC, self._path)
 
     def truncate(self, size: int) -> None:
-        self._get_inode().change_content(size, None)
+        if size < (inode := self._get_inode()).synced_size:
+            self._disk.observe_overwrite(self._path)
+        inode.change_content(size, None)
 
     def get_size(self) -> int:
         self._disk.apply_read_faults("get_size", self._path)
@@ -139,6 +144,7 @@ class SimulatedFile:
     def sync(self) -> None:
         inode = self._get_inode()
         changes, inode.unsynced_changes = inode.unsynced_changes, []
+        inode.synced_size = len(inode.content)
         self._disk.device.queue_sync()
         self._disk.observe_sync(self._path, [change.data for change in changes if change.data])
 
@@ -278,6 +284,9 @@ class SimulatedDisk:
 
     def observe_sync(self, path: str, data: list[bytes]) -> None:
         """Let a subclass see that `path` was synced, which made the writes of `data` durable."""
+
+    def observe_overwrite(self, path: str) -> None:
+        """Let a subclass see that fsynced bytes of `path` are about to be truncated or overwritten."""
 
     def set_full(self, is_full: bool = True, *, free_bytes: int = 0) -> None:
         """While `is_full`, files grow by `free_bytes` in total, and then writes fail with ENOSPC."""

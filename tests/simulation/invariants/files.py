@@ -10,6 +10,7 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.store.layout import FILES_DIRECTORY, parse_name
 from skyledger.system.clock import get_time
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.invariants.logs import LogDisk
 from tests.simulation.invariants.violations import check_rule
 
 
@@ -22,7 +23,7 @@ def _parse_path(path: str) -> FileRef | None:
     return parse_name(name) if FILES_DIRECTORY in directories else None
 
 
-class RegistryDisk(SimulatedDisk):
+class RegistryDisk(LogDisk):
     def __init__(self) -> None:
         super().__init__()
         self.synced_bytes: defaultdict[str, bytearray] = defaultdict(bytearray)  # By Raft group.
@@ -39,7 +40,10 @@ class RegistryDisk(SimulatedDisk):
             self._renamed_rows[target] = self._synced_contents.pop(source, b"")
 
     def observe_sync(self, path: str, data: list[bytes]) -> None:
-        self.synced_bytes[path.partition("/")[0]] += b"".join(data)
+        directory = path.partition("/")[0]
+        self.synced_bytes[directory] += b"".join(data)
+        if path.endswith(".repair/initialized"):  # R22: a learner's entries count from its promotion on.
+            self.synced_bytes[directory.removesuffix(".repair")] += self.synced_bytes.pop(directory)
         if path.startswith("spool/"):
             self._synced_contents[path] = b"".join(data)
         for target in list(filter(self.is_durable, self._renamed_rows)):
