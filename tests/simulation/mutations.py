@@ -11,6 +11,8 @@ from skyledger.ledger import retention, rules
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.storage import Purpose
+from skyledger.raft import frames
+from skyledger.raft.errors import CorruptionError
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.progress import BlockProgress
 from skyledger.registry.scheduling.balancing import Balancer
@@ -26,6 +28,7 @@ _describe_retention = retention.describe_retention
 _get_readable_manifest = SiteCampaign.get_readable_manifest
 _is_held_elsewhere = rules.is_held_elsewhere
 _plan_demand = Balancer.plan_demand
+_read_bytes = frames._read_bytes
 _record_completion = BlockProgress.record_completion
 
 
@@ -113,6 +116,13 @@ async def _trust_own_state(monitor):
     return not monitor.is_rejoining
 
 
+def _treat_errors_as_corruption(*arguments):
+    try:
+        return _read_bytes(*arguments)
+    except OSError as error:
+        raise CorruptionError(str(error)) from error
+
+
 MUTATIONS = {
     "no_r2_copies": {
         "skyledger.worker.service.StoreClient": _create_single_copy_client,
@@ -178,6 +188,7 @@ MUTATIONS = {
     "no_r20": {
         "skyledger.registry.scheduling.attribution.FailureAttributor._find_unproven_jobs": lambda *_: BitMap()
     },
+    "no_r22_read_errors": {"skyledger.raft.frames._read_bytes": _treat_errors_as_corruption},
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -39,6 +40,7 @@ from skyledger.node.routes import register_probe_handler
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import Disk, LocalDisk, is_disk_full
+from skyledger.system.disk_retry import DiskRetrier
 from skyledger.system.errors import NodeRefusedError
 
 logger = logging.getLogger(__name__)
@@ -98,7 +100,12 @@ class Formation:
         self._registries = sorted(cluster.list_registry_nodes(cluster.sites))
         self._state = FormationState.EMPTY
         self._stamp = stamps.build_stamp(cluster, name, draw_cluster_id(random))  # Only a proposal so far.
-        self.wait_reason: str | None = None
+        self._retrier = DiskRetrier("the data directory")
+        self._wait_reason: str | None = None
+
+    @property
+    def wait_reason(self) -> str | None:
+        return self._retrier.failure or self._wait_reason
 
     @contextlib.asynccontextmanager
     async def join_cluster(self) -> AsyncIterator[None]:
@@ -130,10 +137,11 @@ class Formation:
     async def _prepare_disk(self) -> None:
         """Return when the disk has a stamp, and its earlier state, the seed or nothing else."""
         name, site = self._node.name, self._node.site
-        await asyncio.to_thread(stamps.check_directory, self._disk, self._cluster, name)
-        if stamp := await asyncio.to_thread(stamps.read_stamp, self._disk, name):
+        await self._retrier.run_call(partial(stamps.check_directory, self._disk, self._cluster, name))
+        read_stamp = partial(stamps.read_stamp, self._disk, name)
+        if stamp := await self._retrier.run_call(read_stamp):
             self._enter_state(FormationState.STARTED, stamp)
-        elif stamp := await asyncio.to_thread(stamps.read_stamp, self._disk, name, stamps.PREPARED_FILE):
+        elif stamp := await self._retrier.run_call(partial(read_stamp, stamps.PREPARED_FILE)):
             self._enter_state(FormationState.PREPARED, stamp)
         self._network.register_handler(GET_FORMATION_REPORT, self._get_report)
         if self._state == FormationState.STARTED:
@@ -149,7 +157,7 @@ class Formation:
         while self._state != FormationState.STARTED:
             await self._advance_formation()
         await self._confirm_directory()
-        self.wait_reason = None
+        self._wait_reason = None
         logger.info("%s belongs to cluster %s", name, self._stamp.cluster_id)
 
     @property
@@ -163,7 +171,7 @@ class Formation:
             self._confirmation = DirectoryConfirmation(
                 self._cluster, self._network, self._disk, self._runtime_disk, lambda: self._stamp
             )
-        if not await asyncio.to_thread(is_confirmed, self._disk):
+        if not await self._retrier.run_call(partial(is_confirmed, self._disk)):
             tokens = await self._wait_for_confirmation()
             stamp = replace(self._stamp, cluster_tokens=self._stamp.cluster_tokens or tokens)
             while self._stamp != stamp:
@@ -270,9 +278,7 @@ class Formation:
         try:
             await asyncio.to_thread(stamps.write_stamp, self._disk, stamp, path)
         except OSError as error:
-            if not is_disk_full(error):
-                raise
-            await self._wait_for("free disk space")
+            await self._wait_for("free disk space" if is_disk_full(error) else f"the disk to work: {error}")
         else:
             self._enter_state(state, stamp)
 
@@ -293,9 +299,9 @@ class Formation:
         await self._wait_for(f"{', '.join(awaited_nodes)} to form a new cluster")
 
     async def _wait_for(self, condition: str) -> None:
-        if (reason := f"waiting for {condition}") != self.wait_reason:
+        if (reason := f"waiting for {condition}") != self._wait_reason:
             logger.info("%s", reason)
-        self.wait_reason = reason
+        self._wait_reason = reason
         peer_count = len(self._cluster.list_nodes(self._node.site, self._node.role))
         await asyncio.sleep(max(POLL_INTERVAL_S, peer_count / MAX_POLLS_PER_S))
 

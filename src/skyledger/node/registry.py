@@ -24,6 +24,7 @@ from skyledger.registry.spool_files import SpoolDirectory
 from skyledger.system.concurrency import preserve_cancellation
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor
+from skyledger.system.disk_retry import DiskRetrier
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +53,7 @@ async def run_registry(
             node = RegistryNode(name, cluster, network, disk, runtime_disk, random)
             await preserve_cancellation(node.run(report_disk_failure))
         except* RestartRequiredError as errors:
-            logger.error("restarting to repair the log from peers: %s", errors.exceptions[0])
+            logger.error("restarting the Raft groups: %s", errors.exceptions[0])
 
 
 class RegistryNode:
@@ -68,6 +69,7 @@ class RegistryNode:
         site = cluster.nodes[name].site
         members = {each: cluster.list_nodes(each, Role.REGISTRY) for each in cluster.sites}
         self._disk_monitor = DiskMonitor(disk, PROBE_PATH)
+        self._retrier = DiskRetrier("the data directory")
         host: dict[str, Any] = {
             "network": network,
             "disk": self._disk_monitor.disk,
@@ -131,7 +133,7 @@ class RegistryNode:
 
         propagate_failure()
         self._disk_monitor.listeners.append(propagate_failure)
-        self._rejoin_monitor.recover_state()
+        await self._retrier.run_call(self._rejoin_monitor.recover_state)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._disk_monitor.run())
             tasks.create_task(self._run_registry_group())
@@ -154,8 +156,9 @@ class RegistryNode:
 
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""
-        pause_cause = self.registry_group.pause_cause or self.ledger_group.pause_cause
-        return self._disk_monitor.failure or pause_cause or self._rejoin_monitor.pause_cause
+        parts = (self.registry_group, self.ledger_group, self._spool, self._rejoin_monitor)
+        causes = (self._disk_monitor.failure, self._retrier.failure, *(part.pause_cause for part in parts))
+        return next(filter(None, causes), None)
 
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
         return NodeStatus(
