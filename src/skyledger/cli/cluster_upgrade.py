@@ -1,6 +1,5 @@
 """`skyledger cluster upgrade`."""
 
-import socket
 import sys
 from pathlib import Path
 
@@ -15,15 +14,13 @@ from skyledger.cli.common import (
     run_coroutine,
 )
 from skyledger.client.upgrade import commit_cluster_version
-from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
-from skyledger.deploy.assignment import list_local_hosts, select_hosts
+from skyledger.config.cluster import ClusterConfig, Role, load_cluster
+from skyledger.deploy.assignment import is_listening, list_local_hosts, select_hosts
 from skyledger.deploy.control import ControlRequest, call_supervisor
 from skyledger.deploy.upgrade import needs_stamp, stamp_directories
 from skyledger.net.certificates import create_certificates
 from skyledger.net.tls import AUTHORITY, get_certificate_path, get_key_path
 from skyledger.system.errors import InputError, SkyledgerError
-
-CONNECT_TIMEOUT_S = 2.0
 
 
 def upgrade_cluster(
@@ -42,7 +39,7 @@ def upgrade_cluster(
     )
     nodes = [node for node in cluster.nodes.values() if node.host in hosts]
     stamped_nodes, version = [], None
-    if hosts and not call_supervisor(cluster_path, ControlRequest()) and not any(map(_is_listening, nodes)):
+    if hosts and not call_supervisor(cluster_path, ControlRequest()) and not any(map(is_listening, nodes)):
         if nodes and not any((data_directory / node.name).is_dir() for node in nodes):
             raise InputError(f"{data_directory / nodes[0].name} does not exist; pass --data-directory")
         stamped_nodes = stamp_directories(cluster, cluster_path, hosts, data_directory)
@@ -67,15 +64,6 @@ def upgrade_cluster(
 async def _commit_version(cluster: ClusterConfig, directory: Path, site: str | None) -> int:
     async with open_operator_network(cluster, directory, site) as network:
         return await commit_cluster_version(network, cluster)
-
-
-def _is_listening(node: Node) -> bool:
-    """The first release takes no lock on its directories, and its nodes may run without a supervisor."""
-    try:
-        socket.create_connection((node.host, node.port), CONNECT_TIMEOUT_S).close()
-    except OSError:
-        return False
-    return True
 
 
 def _issue_missing_certificates(cluster: ClusterConfig, directory: Path) -> None:

@@ -53,6 +53,8 @@ COMMANDS = {
     "cluster up": "cluster_up:start_machine",
     "cluster down": "cluster_up:stop_machine",
     "cluster upgrade": "cluster_upgrade:upgrade_cluster",
+    "cluster backup": "cluster_backup:back_up_machine",
+    "cluster restore": "cluster_backup:restore_machine",
     "cluster check": "cluster_check:run_check",
     "cluster replace-node": "cluster_replace:replace_node",
     "node registry": "node:serve_registry",
@@ -67,7 +69,7 @@ GROUP_DESCRIPTIONS = {
     "pipeline": "Change a running campaign's pipeline.",
     "site": "Take a site out of service, or return it.",
     "release": "Check, publish, verify, export and serve a release.",
-    "cluster": "Initialize, start, stop, check and upgrade a deployment.",
+    "cluster": "Initialize, start, stop, check, back up, restore and upgrade a deployment.",
     "node": "Run one node of a cluster.",
     "pilots": "Run workers in a batch system.",
 }

@@ -9,10 +9,12 @@ from pathlib import Path
 
 import msgspec
 
-from skyledger.config.cluster import ClusterConfig, DashboardConfig, Role
+from skyledger.config.cluster import ClusterConfig, DashboardConfig, Node, Role
 from skyledger.protocol.resources import MIB_PER_GB
 from skyledger.system.errors import InputError
 from skyledger.system.limits import detect_core_count, detect_memory_mib
+
+CONNECT_TIMEOUT_S = 2.0
 
 
 class NodeCommand(msgspec.Struct, frozen=True):
@@ -77,6 +79,15 @@ def select_hosts(cluster: ClusterConfig, requested_hosts: Sequence[str]) -> list
 
 def list_local_hosts(cluster: ClusterConfig) -> list[str]:
     return [host for host in cluster.list_hosts() if _is_local_host(host, socket.gethostname())]
+
+
+def is_listening(node: Node) -> bool:
+    """The first release takes no lock on its directories, and its nodes may run without a supervisor."""
+    try:
+        socket.create_connection((node.host, node.port), CONNECT_TIMEOUT_S).close()
+    except OSError:
+        return False
+    return True
 
 
 def list_commands(

@@ -27,6 +27,7 @@ class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
 
 INITIAL_HELLO = Hello()
 NONCE_TOKEN_PREFIX = "nonce-"
+REHEARSAL_ID_PREFIX = "rehearsal-"  # Starts the `cluster_id` that `cluster restore --new-identity` gives.
 
 
 def are_tokens_conflicting(

@@ -9,6 +9,10 @@ from skyledger.node.stamp import LOCK_FILE
 from skyledger.system.errors import SkyledgerError
 
 
+class DirectoryLockedError(SkyledgerError):
+    """Another process uses the data directory."""
+
+
 @contextlib.contextmanager
 def lock_data_directory(directory: Path) -> Iterator[None]:
     """The lock is on a file that is open for writing, because NFS shares no other between its clients."""
@@ -17,7 +21,9 @@ def lock_data_directory(directory: Path) -> Iterator[None]:
             lock_file = stack.enter_context((directory / LOCK_FILE).open("a"))
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise SkyledgerError(f"the data directory {directory} is locked by another process") from None
+            raise DirectoryLockedError(
+                f"the data directory {directory} is locked by another process"
+            ) from None
         except OSError as error:
             raise SkyledgerError(f"cannot lock the data directory {directory}: {error.strerror}") from error
         yield

@@ -12,13 +12,17 @@ from skyledger.raft.group import RaftGroup
 from skyledger.registry.machine import RegistryMachine
 from skyledger.system.disk import Disk, describe_shortage, is_disk_full, is_out_of_descriptors
 
-MARKER_PREFIX = "rejoining."  # The suffix is the incarnation with which the node started blank.
+MARKER_PREFIX = "rejoining."  # The suffix is the incarnation with which the node started blank or restored.
 POLL_INTERVAL_S = 0.25
 POLL_TIMEOUT_S = 2.0
 
 
+def format_marker_path(incarnation: int) -> str:
+    return f"{MARKER_PREFIX}{incarnation}"
+
+
 class RejoinMonitor:
-    """A restored site starts with a blank ledger replica on every node.
+    """A node is rejoining if its ledger replica is blank at its start, or `cluster restore` has marked it.
 
     The site's log is current while a majority is not rejoining, so a cut-off site with one blank node keeps
     working (P3). One such node proves nothing: it may have been down before its peers were restored.
@@ -39,7 +43,7 @@ class RejoinMonitor:
         self.pause_cause: str | None = None  # Why the marker cannot be written or removed.
         self._network = network
         self._disk = disk
-        self._marker_path = f"{MARKER_PREFIX}{incarnation}"
+        self._marker_path = format_marker_path(incarnation)
         self._is_ledger_blank = False
         self._registry_group = registry_group
         self._ledger_group = ledger_group

@@ -19,6 +19,7 @@ UNCONFIRMED_FILE = "stamp.unconfirmed"  # Marks the stamp as a guess of `cluster
 NONCES_FILE = "stamp.nonces"  # Those of the ledger before the stamp had tokens, to recognize backups by.
 TEMPORARY_FILE = "stamp.new"
 LOCK_FILE = "lock"
+RESTORE_FILES = ("restore.moving", "restore.installing")  # One exists while a restore is incomplete.
 FORMAT_VERSION = 1
 COPY_COUNT = 4  # Peers cannot repair a stamp, since only it shows that they are the right peers.
 MAX_FILE_BYTES = 64 << 10
@@ -72,12 +73,17 @@ def read_stamp(disk: Disk, name: str, path: str = STAMP_FILE) -> Stamp | None:
 
 def check_directory(disk: Disk, cluster: ClusterConfig, name: str) -> None:
     """Refuse, without changing it, a directory on which the node `name` must not start."""
+    if not set(RESTORE_FILES).isdisjoint(disk.list_directory("")):
+        raise NodeRefusedError(
+            f"the restore of {name} was interrupted; repeat `skyledger cluster restore` with the same options"
+        )
     if stamp := read_stamp(disk, name) or read_stamp(disk, name, PREPARED_FILE):
         check_membership(stamp, cluster)
     elif has_data(disk):
         raise NodeRefusedError(
             f"the data directory of {name} has data but no stamp, so it could be another cluster's backup. "
             "If this node ran on it until the upgrade from a5ad806, run `skyledger cluster upgrade`. "
+            "Open a backup with `skyledger cluster restore`. "
             f"Otherwise, {EMPTY_DIRECTORY_REMEDY}"
         )
 

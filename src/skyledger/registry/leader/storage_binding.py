@@ -5,9 +5,10 @@ import time
 from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.net.validation import REHEARSAL_ID_PREFIX
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.site_storage import GenerationChange, format_adoption
-from skyledger.protocol.storage import StoreHeartbeat
+from skyledger.protocol.storage import StorageStatus, StoreHeartbeat
 from skyledger.registry.entries import GenerationWritten, StorageBound
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.system.clock import get_time
@@ -31,8 +32,7 @@ class StorageBinding:
         url = status.url if status else None
         if url != machine.storage.url:
             if self._may_have_files():
-                self._refused_urls[heartbeat.store] = url
-                raise RpcError(ErrorCode.REVOKED, str(self._describe_refusal(url)))
+                self._check_move(heartbeat.store, status)
             await self._context.commit_entry(StorageBound(url))
         self._refused_urls.pop(heartbeat.store, None)
         if status is None or machine.storage != StorageBound(url, has_marker=False):
@@ -79,6 +79,17 @@ class StorageBinding:
                 "mount that copy; only if the mounted one is to replace the site's storage, "
                 f"write '{format_adoption(machine.storage_generation)}' to {marker_key}",
             )
+
+    def _check_move(self, store: str, status: StorageStatus | None) -> None:
+        """Only a rehearsal may change its URL, to one at which `cluster restore` has put its files."""
+        url, cluster_id = status.url if status else None, self._context.network.validator.hello.cluster_id
+        may_move = (
+            url and self._context.machine.storage.url and str(cluster_id).startswith(REHEARSAL_ID_PREFIX)
+        )
+        if not (may_move and status and status.has_marker):
+            self._refused_urls[store] = url
+            code = ErrorCode.UNAVAILABLE if may_move else ErrorCode.REVOKED
+            raise RpcError(code, str(self._describe_refusal(url)))
 
     def _may_have_files(self) -> bool:
         machine = self._context.machine

@@ -1,0 +1,1 @@
+"""Backups of data directories and site storage, and their restoration."""
