@@ -8,7 +8,7 @@ import inspect
 import json
 import shutil
 import sys
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -16,8 +16,17 @@ from typing import Any
 from skyledger.config.command import expand_placeholders, qualify_program
 from skyledger.pipeline.coverage import StageCoverage, build_coverages
 from skyledger.pipeline.environment.digests import Environment
+from skyledger.pipeline.packages import find_installed_packages
 from skyledger.pipeline.versions import InstalledCode, check_site_scripts
-from skyledger.specs.pipeline import SYNTHETIC_MODULE, AllowedPipeline, PipelineSpec, StageSpec
+from skyledger.software.context import Context, build_roots
+from skyledger.software.digests import FileHasher
+from skyledger.specs.pipeline import (
+    CONTAINER_DIGEST,
+    SYNTHETIC_MODULE,
+    AllowedPipeline,
+    PipelineSpec,
+    StageSpec,
+)
 from skyledger.system.errors import InputError
 
 
@@ -78,6 +87,31 @@ def verify_pipeline(
     _remove_stale_bytecode({str(path) for path in code.files.values() if path.suffix == ".py"})
     check_site_scripts(spec, code, directory)
     return Pipeline(spec, code, {}, coverages=build_coverages(spec, code, directory))
+
+
+def build_stage_context(
+    spec: PipelineSpec, stage_name: str, directory: Path | None, variables: Mapping[str, str], key: bytes
+) -> Context:
+    """Blocks, and imports nothing. `variables` are a job's. Raises `InputError` for a bad lock file."""
+    stage = spec.stages[stage_name]
+    return Context(
+        build_roots(directory, variables, find_installed_packages(spec, directory)),
+        variables,
+        key,
+        tuple(name for name in stage.unchecked_inputs if not name.startswith("row.")),
+        stage.environment and _identify_environment(stage.environment, directory),
+    )
+
+
+def _identify_environment(declaration: str, directory: Path | None) -> str:
+    if CONTAINER_DIGEST.fullmatch(declaration):
+        return declaration.rpartition("@")[2]
+    if directory is None and not declaration.startswith("/"):
+        raise InputError(f"environment = {declaration!r} requires the worker option --pipeline-path")
+    try:
+        return FileHasher().hash_file(str(Path(directory or "", declaration))).digest
+    except OSError as error:
+        raise InputError(f"environment = {declaration!r}: cannot read the lock file: {error}") from error
 
 
 def load_function(name: str, config: StageSpec) -> FunctionStage:

@@ -5,10 +5,19 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-from skyledger.software.context import OWN_LABELS, PACKAGE_LABEL, PIPELINE_LABEL
 from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, PATH_ASPECTS, decode_listing
 from skyledger.software.exclusions import NameFilter
-from skyledger.software.records import ABSENT, ENVIRONMENT_KEY, FactKey, Facts, Record, format_name
+from skyledger.software.records import (
+    ABSENT,
+    ENVIRONMENT_KEY,
+    PACKAGE_LABEL,
+    PIPELINE_LABEL,
+    FactKey,
+    Facts,
+    Record,
+    format_name,
+    is_own_name,
+)
 
 Source = TypeVar("Source")
 
@@ -125,7 +134,7 @@ def select_own_contents(record: Record) -> Facts:
     return {
         ("content", name.replace(PACKAGE_LABEL, PIPELINE_LABEL, 1)): value
         for (aspect, name), value in record.facts.items()
-        if name.startswith(OWN_LABELS)
+        if is_own_name(name)
         and (aspect == "content" or (aspect, value) == ("type", ABSENT))
         # An importer misses the package in the pipeline's directory before it finds the installed one.
         and not (value == ABSENT and has_installed_package(name))

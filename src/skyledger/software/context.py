@@ -10,11 +10,14 @@ from functools import cached_property
 from pathlib import Path
 
 from skyledger.software.exclusions import FIXED_EXCLUSIONS, NameFilter
-from skyledger.software.records import ENVIRONMENT_KEY, UNOBSERVED_KEY, Facts, Record
-
-PIPELINE_LABEL = "{pipeline}"
-PACKAGE_LABEL = "{package}"  # Stands for the parent of a function's package, if that is installed.
-OWN_LABELS = (PIPELINE_LABEL, PACKAGE_LABEL)
+from skyledger.software.records import (
+    ENVIRONMENT_KEY,
+    PACKAGE_LABEL,
+    PIPELINE_LABEL,
+    UNOBSERVED_KEY,
+    Facts,
+    Record,
+)
 
 
 @dataclass(frozen=True)
@@ -80,12 +83,12 @@ class Context:
 def build_roots(
     pipeline_directory: str | Path | None,
     variables: Mapping[str, str],
-    packages: Mapping[str, str | Path] | None = None,
+    packages: Collection[Path] = (),
 ) -> dict[str, str]:
     """`packages` has the directory, or the one file, of each function's installed package."""
     roots = {
         PIPELINE_LABEL: pipeline_directory,
-        **{f"{PACKAGE_LABEL}/{os.path.basename(path)}": path for path in (packages or {}).values()},
+        **{f"{PACKAGE_LABEL}/{os.path.basename(path)}": path for path in packages},
         "{prefix}": sys.prefix,
         "{base_prefix}": sys.base_prefix,
         "{home}": variables.get("HOME"),

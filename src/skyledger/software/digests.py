@@ -22,6 +22,7 @@ _BUCKET_COUNT = 1 << 15
 
 class HashedFile(NamedTuple):
     digest: str
+    device: int
     version: FileVersion
     is_settled: bool  # Whether any later write changes `version`.
 
@@ -94,7 +95,7 @@ class FileHasher:
     def find_digest(self, status: os.stat_result, offset: int = 0) -> HashedFile | None:
         version = get_file_version(status)
         digest = self.table.read_value((status.st_dev, version, offset))
-        return HashedFile(digest.hex(), version, True) if digest else None
+        return HashedFile(digest.hex(), status.st_dev, version, True) if digest else None
 
     def _read_file(self, descriptor: int, status: os.stat_result, offset: int) -> HashedFile:
         if not stat.S_ISREG(status.st_mode):
@@ -106,7 +107,7 @@ class FileHasher:
             digest.update(_read_exactly(descriptor, min(_READ_BYTES, status.st_size - position), position))
         if is_settled := is_settled and get_file_version(os.fstat(descriptor)) == version:
             self.table.write_value((status.st_dev, version, offset), digest.digest())
-        return HashedFile(digest.hexdigest(), version, is_settled)
+        return HashedFile(digest.hexdigest(), status.st_dev, version, is_settled)
 
 
 def _read_exactly(descriptor: int, byte_count: int, position: int) -> bytes:

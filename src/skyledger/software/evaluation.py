@@ -4,18 +4,20 @@ import errno
 import hashlib
 import os
 import stat
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from skyledger.software.context import Context
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher
+from skyledger.software.exclusions import DISTRIBUTION_PATH
 from skyledger.software.records import ABSENT
 
 ACCESS_MODES = {"readable": os.R_OK, "writable": os.W_OK, "searchable": os.X_OK}
 # The entries that each kind of listing includes, by the end of their names.
 LISTING_SUFFIXES = {"names": ("",), "pth_files": (".pth",), "distributions": ("-info", ".egg", ".egg-link")}
-PATH_ASPECTS = frozenset(("content", "bytecode", "type", "size", "link", "target")).union(
+PATH_ASPECTS = frozenset(("content", "bytecode", "type", "size", "link", "target", "module")).union(
     ACCESS_MODES, LISTING_SUFFIXES
 )
+MODULE_SUFFIXES = (".py", ".pyc", ".so")
 NO_LINK = "none"
 BYTECODE_DIRECTORY = "__pycache__"
 HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
@@ -38,6 +40,9 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
                 return context.label_path(os.readlink(path)) if os.path.islink(path) else NO_LINK
             case "target":
                 return context.label_path(os.path.realpath(path))
+            case "module":
+                directory, name = os.path.split(path)
+                return encode_module_entries(name, _list_names(directory))
             case _ if aspect in ACCESS_MODES:
                 return str(os.access(path, ACCESS_MODES[aspect]))
             case _:
@@ -59,7 +64,11 @@ def describe_mode(mode: int) -> str:
 def list_entries(path: str) -> dict[str, str]:
     """Return a letter for each entry's type, which `getdents` reports with its name."""
     with os.scandir(path) as entries:
-        return {entry.name: _describe_entry(entry) for entry in entries if entry.name != BYTECODE_DIRECTORY}
+        return {
+            entry.name: _describe_entry(entry)
+            for entry in entries
+            if entry.name != BYTECODE_DIRECTORY and not DISTRIBUTION_PATH.match(f"/{entry.name}")
+        }
 
 
 def encode_listing(aspect: str, entries: Mapping[str, str]) -> str:
@@ -70,11 +79,31 @@ def encode_listing(aspect: str, entries: Mapping[str, str]) -> str:
     return text
 
 
+def encode_module_entries(name: str, entries: Iterable[str]) -> str:
+    """Return those of a directory's `entries` that `import name` can select."""
+    prefix = f"{name}."
+    return "/".join(
+        sorted(
+            item
+            for item in entries
+            if item == name or (item.startswith(prefix) and item.endswith(MODULE_SUFFIXES))
+        )
+    )
+
+
 def decode_listing(value: str) -> frozenset[str] | None:
     """Return the entries' names, or None if the listing was too long to keep them."""
     if value.startswith(HASHED_LISTING_PREFIX):
         return None
     return frozenset(entry[1:] for entry in value.split("/") if entry)
+
+
+def _list_names(directory: str) -> list[str]:
+    """The importer takes a directory that it cannot list for an empty one."""
+    try:
+        return os.listdir(directory)
+    except OSError:
+        return []
 
 
 def _describe_entry(entry: os.DirEntry[str]) -> str:

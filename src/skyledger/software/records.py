@@ -5,6 +5,7 @@
 | `content`, `bytecode` | A path | A SHA-256, which omits the header of a `.pyc` |
 | `type`, `size`, `link`, `target`, `readable`, `writable`, `searchable` | A path | What a call returned |
 | `names`, `pth_files`, `distributions` | A directory | All its entries, or those that Python used |
+| `module` | A directory and a module's name | The entries that Python could import |
 | `role` | A path | `program NAME`, `library NAME` or `module NAME` |
 | `variable` | `env.NAME` | A keyed hash |
 | `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |
@@ -27,13 +28,16 @@ MAX_FACT_COUNT = 100_000
 MAX_RECORD_COUNT = 10_000  # For one site and stage.
 MAX_ENCODED_BYTES = 4 << 20
 MAX_DECODED_BYTES = 64 << 20
+PIPELINE_LABEL = "{pipeline}"
+PACKAGE_LABEL = "{package}"  # Stands for the parent of a function's package, if that is installed.
+OWN_LABELS = (PIPELINE_LABEL, PACKAGE_LABEL)
 ABSENT = "absent"
 ENVIRONMENT_KEY = ("environment", "environment")
 UNOBSERVED_KEY = ("unobserved", "environment")
 
 
 class Record:
-    """Immutable. Its digest is that of its stored file."""
+    """Immutable. Equal facts give an equal encoding."""
 
     def __init__(self, facts: Mapping[FactKey, str]) -> None:
         self.facts = facts
@@ -49,11 +53,16 @@ class Record:
 
     @cached_property
     def digest(self) -> str:
-        return hashlib.sha256(self._encoding).hexdigest()
+        return hashlib.sha256(self.encode()).hexdigest()
 
     @property
     def unobserved_cause(self) -> str | None:
         return self.facts.get(UNOBSERVED_KEY)
+
+    @property
+    def is_unobserved(self) -> bool:
+        """Whether neither a tracer nor a declared `environment` identifies the attempt's software."""
+        return self.unobserved_cause is not None and self.environment is None
 
     @property
     def environment(self) -> str | None:
@@ -72,6 +81,21 @@ class Record:
             if aspect == "content" and value != ABSENT
         }
 
+    def summarize(self, cause: str) -> "Record":
+        """Return an opaque record with only the facts that identify software, which jobs have in common."""
+        role_names = {name for aspect, name in self.facts if aspect == "role"}
+        facts = {
+            (aspect, name): value
+            for (aspect, name), value in self.facts.items()
+            if aspect in ("role", "environment", "unobserved")
+            or (aspect == "content" and (name in role_names or is_own_name(name)))
+        }
+        summary = Record({**facts, **build_overflow_record(cause).facts})
+        return summary if summary.is_within_limits() else build_overflow_record(cause)
+
+    def is_within_limits(self) -> bool:
+        return len(self.facts) <= MAX_FACT_COUNT and len(self.encode()) <= MAX_ENCODED_BYTES
+
     def encode(self) -> bytes:
         return self._encoding
 
@@ -88,24 +112,23 @@ class Record:
                 raise ValueError("a fact is not three strings")
         except (zlib.error, TypeError, ValueError, RecursionError) as error:
             raise ValueError(f"invalid software record: {error}") from error
-        return cls(facts)
+        record = cls(facts)
+        record._encoding = bytes(data)  # Another build of zlib may compress differently.
+        return record
 
     @cached_property
     def _encoding(self) -> bytes:
-        text = self._serialize()
-        return zlib.compress(text, 4) if len(text) <= MAX_DECODED_BYTES else text
-
-    def _serialize(self) -> bytes:
         """JSON escapes the surrogates that stand for a file name's invalid UTF-8."""
         rows = sorted((name, aspect, value) for (aspect, name), value in self.facts.items())
-        return json.dumps(rows, separators=(",", ":")).encode()
+        text = json.dumps(rows, separators=(",", ":")).encode()
+        return zlib.compress(text, 4) if len(text) <= MAX_DECODED_BYTES else text
 
 
 def build_record(facts: Mapping[FactKey, str]) -> Record:
-    """Return the record of `facts`, or an opaque one if they exceed a limit."""
-    if len(facts) <= MAX_FACT_COUNT and len((record := Record(facts)).encode()) <= MAX_ENCODED_BYTES:
+    """Return the record of `facts`, or its summary if they exceed a limit."""
+    if (record := Record(facts)).is_within_limits():
         return record
-    return build_overflow_record(
+    return record.summarize(
         f"an attempt's record exceeds {MAX_FACT_COUNT:,} facts or {MAX_ENCODED_BYTES >> 20} MiB"
     )
 
@@ -113,6 +136,11 @@ def build_record(facts: Mapping[FactKey, str]) -> Record:
 def build_overflow_record(cause: str) -> Record:
     remedy = "declare each job's own files in external_inputs, or list their directory in unchecked_inputs"
     return Record({("opaque", "record limit"): f"{cause}; {remedy}"})
+
+
+def is_own_name(name: str) -> bool:
+    """Whether `name` is one of the pipeline's own files, which every site must have in one version."""
+    return name.startswith(OWN_LABELS) and "/../" not in name
 
 
 def format_name(name: str) -> str:

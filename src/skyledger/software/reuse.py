@@ -34,7 +34,7 @@ def find_stale_facts(
 def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iterator[tuple[str, str]]:
     if record.environment not in (None, context.environment):
         yield "environment", "differs from the one that was declared"
-    elif record.unobserved_cause is not None and record.environment is None:
+    elif record.is_unobserved:
         yield "environment", f"was not declared, and the jobs ran unobserved: {record.unobserved_cause}"
     paths = []
     for (aspect, name), value in record.facts.items():
@@ -68,6 +68,8 @@ def _describe_change(aspect: str, recorded_value: str, current_value: str) -> st
         return "no longer exists" if current_value == ABSENT else "is new"
     if aspect in ("content", "bytecode", "size"):
         return "has other contents"
+    if aspect == "module":
+        return f"now matches {current_value.replace('/', ' and ') or 'no module'}"
     if aspect in LISTING_SUFFIXES:
         return "has other entries"
     return "has another target" if aspect in ("link", "target") else "has another type or other permissions"

@@ -5,6 +5,9 @@ import re
 from itertools import takewhile
 from pathlib import Path
 
+from skyledger.system.procfs import read_proc_file
+
+MOUNT_INFO_PATH = "/proc/self/mountinfo"
 FSTAB_PATH = Path("/etc/fstab")
 MOUNTS_PATH = Path("/proc/self/mounts")
 _NETWORK_FILESYSTEM_TYPE = re.compile(
@@ -31,6 +34,31 @@ def is_on_network_filesystem(path: Path) -> bool:
         (types[item] for item in (resolved_path, *resolved_path.parents) if item in types), ""
     )
     return _NETWORK_FILESYSTEM_TYPE.fullmatch(filesystem_type) is not None
+
+
+def list_network_devices() -> set[int]:
+    return {device for device, name, _ in _read_devices() if _NETWORK_FILESYSTEM_TYPE.fullmatch(name)}
+
+
+def list_immutable_devices() -> set[int]:
+    """Return the devices of the filesystems on which an open file never changes."""
+    return {
+        device
+        for device, filesystem_type, source in _read_devices()
+        if filesystem_type in ("squashfs", "erofs", "fuse.squashfuse", "fuse.squashfuse_ll")
+        or source == "cvmfs2"
+    }
+
+
+def _read_devices() -> list[tuple[int, str, str]]:
+    """Return the device, filesystem type and source of each mount."""
+    entries = re.findall(
+        rb"^\d+ \d+ (\d+):(\d+) .*? - (\S+) (\S*)", read_proc_file(MOUNT_INFO_PATH), re.MULTILINE
+    )
+    return [
+        (os.makedev(int(major), int(minor)), _decode_field(filesystem_type), _decode_field(source))
+        for major, minor, filesystem_type, source in entries
+    ]
 
 
 def _read_mount_table(table_path: Path) -> dict[Path, str]:

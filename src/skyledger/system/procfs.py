@@ -32,6 +32,20 @@ def list_descendants(pid: int) -> list[int]:
     return pids[1:]
 
 
+def read_mapped_paths(pid: int) -> set[str]:
+    lines = read_proc_file(f"/proc/{pid}/maps").splitlines()
+    return {os.fsdecode(line[index:]) for line in lines if (index := line.find(b" /") + 1)}
+
+
+def list_open_paths(pid: int) -> set[str]:
+    """Return the files that the process has open or mapped."""
+    paths = read_mapped_paths(pid)
+    for descriptor_path in glob.glob(f"/proc/{pid}/fd/*"):
+        with contextlib.suppress(OSError):
+            paths.add(os.readlink(descriptor_path))
+    return paths
+
+
 def maximize_oom_score() -> None:
     """When memory runs out, the kernel then kills this process rather than the worker."""
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:

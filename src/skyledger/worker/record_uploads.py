@@ -6,7 +6,6 @@ from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.protocol.software import RecordDetail
 from skyledger.protocol.work import StoreGeneration
 from skyledger.software.records import MAX_RECORD_COUNT, Record, build_overflow_record
-from skyledger.software.selection import summarize_record
 from skyledger.system.disk import Buffer
 
 MAX_REMEMBERED_UPLOADS = 256
@@ -22,7 +21,7 @@ def describe_record_file(campaign: str, record: Record) -> FileRef:
 def reduce_record(record: Record, detail: RecordDetail) -> Record:
     if detail == RecordDetail.NONE:
         return build_overflow_record(_OVERFLOW_CAUSE)
-    return summarize_record(record, _OVERFLOW_CAUSE) if detail == RecordDetail.SUMMARY else record
+    return record.summarize(_OVERFLOW_CAUSE) if detail == RecordDetail.SUMMARY else record
 
 
 class RecordUploads:

@@ -1,0 +1,64 @@
+"""Lets a `.pyc` stand for its source, unless it may be stale."""
+
+import os
+import re
+import struct
+from collections.abc import Callable
+
+from skyledger.software.collection import FactCollector
+from skyledger.software.context import Context
+from skyledger.software.digests import BYTECODE_HEADER_BYTES
+from skyledger.software.evaluation import BYTECODE_DIRECTORY
+from skyledger.system.file_versions import FileVersion
+
+_BYTECODE_NAME = re.compile(r"(.+?)\.[\w-]+(?:\.opt-\d)?\.pyc")
+_HEADER = struct.Struct("<4xIII")  # The flags, then the source's mtime in seconds and its size.
+_UINT32_MASK = 0xFFFFFFFF
+
+
+class BytecodeRule:
+    """Whether a cache exists depends on which job came first, so nothing else in one is a fact."""
+
+    def __init__(self, context: Context, get_collector: Callable[[], FactCollector]) -> None:
+        prefix = context.variables.get("PYTHONPYCACHEPREFIX", "")
+        self._cache_prefixes = (f"{os.path.normpath(prefix)}/",) if prefix.startswith("/") else ()
+        self._get_collector = get_collector
+        self._sources: dict[int, tuple[str, FileVersion]] = {}  # Each thread's latest `stat` of a `.py`.
+
+    def is_in_cache(self, path: str) -> bool:
+        path += "/"
+        return f"/{BYTECODE_DIRECTORY}/" in path or path.startswith(self._cache_prefixes)
+
+    def note_source(self, pid: int, path: str, version: FileVersion) -> None:
+        self._sources[pid] = path, version
+
+    def note_exit(self, pid: int) -> None:
+        self._sources.pop(pid, None)
+
+    def record_read(self, pid: int, path: str, descriptor_path: str | None) -> None:
+        """The importer calls `stat` on a source, and then opens its bytecode. None means that this failed."""
+        if not (match := _BYTECODE_NAME.fullmatch(os.path.basename(path))):
+            return
+        collector = self._get_collector()
+        source_path, version = self._sources.pop(pid, ("", None))
+        if version is None or os.path.basename(source_path) != f"{match[1]}.py":
+            if descriptor_path:
+                collector.add_bytecode(path, descriptor_path)
+            return
+        collector.add_role(source_path, "module")
+        if not (descriptor_path and collector.get_name(source_path)):
+            return
+        with open(descriptor_path, "rb", buffering=0) as file:
+            flags, *source_fields = _HEADER.unpack(file.read(BYTECODE_HEADER_BYTES).ljust(_HEADER.size))
+            written_at_ns = os.fstat(file.fileno()).st_ctime_ns
+        size, _, modified_at_ns, changed_at_ns = version
+        if not flags and source_fields != [modified_at_ns // 10**9 & _UINT32_MASK, size & _UINT32_MASK]:
+            return  # Python rejects the bytecode, and opens the source.
+        try:
+            source = collector.add_contents([source_path, os.path.realpath(source_path)], source_path)
+        except FileNotFoundError:
+            source = None
+        if source is None or source.version != version:
+            collector.note_change(source_path)
+        if flags or changed_at_ns >= written_at_ns:  # The bytecode may be that of an earlier source.
+            collector.add_bytecode(path, descriptor_path)

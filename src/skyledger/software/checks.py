@@ -1,0 +1,138 @@
+"""The check before a completion, and the record of an attempt whose facts come from several observations."""
+
+import functools
+import hashlib
+import os
+import threading
+import time
+import weakref
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skyledger.software.context import Context
+from skyledger.software.digests import FileHasher, HashedFile
+from skyledger.software.observations import Observation, add_facts
+from skyledger.software.records import Facts, Record, build_record, format_name, is_own_name
+from skyledger.system.file_versions import get_file_version
+from skyledger.system.mounts import list_immutable_devices, list_network_devices
+
+# A closed file cannot affect a job any more. Its check only notices that the process is outdated.
+CLOSED_FILES_INTERVAL_NS = 1_000_000_000
+MOUNT_TABLE_INTERVAL_S = 60
+MAX_CACHED_RECORD_COUNT = 32
+
+
+class _Layer(NamedTuple):
+    """The files of an observation that has passed its first check."""
+
+    open_files: dict[str, HashedFile]
+    closed_files: dict[str, HashedFile]
+    closed_files_key: bytes  # Equal for the workers of a machine that have imported the same files.
+
+
+class _MergedFacts(NamedTuple):
+    record: Record
+    changed_names: list[str]
+
+
+class AttemptChecker:
+    """It is thread-safe. Pass the same `Observation` objects for what several attempts share."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._hasher = FileHasher()
+        self._lock = threading.Lock()
+        self._layers = weakref.WeakKeyDictionary[Observation, _Layer]()
+        self._merged_facts: dict[tuple[bytes, ...], _MergedFacts] = {}
+
+    def find_changed_path(self, layers: Sequence[Observation]) -> str | None:
+        """Blocks. No program can set a ctime, so an overwrite that was reverted shows too."""
+        names = [
+            *self._merge_facts(layers).changed_names,
+            *(n for item in layers for n in item.changed_names),
+        ]
+        if names:
+            return format_name(self._context.expand_label(min(names)))
+        path = next(filter(None, map(self._check_observation, layers)), None)
+        return path and format_name(path)
+
+    def build_record(self, layers: Sequence[Observation]) -> Record:
+        return self._merge_facts(layers).record
+
+    def _merge_facts(self, layers: Sequence[Observation]) -> _MergedFacts:
+        key = tuple(item.facts_digest for item in layers if item.facts)
+        with self._lock:
+            merged = self._merged_facts.pop(key, None)
+            if merged is None:
+                facts: Facts = dict(self._context.declared_facts)
+                changed_names = [name for item in layers for name in add_facts(facts, item.facts)]
+                merged = _MergedFacts(build_record(facts), changed_names)
+            self._merged_facts[key] = merged
+            if len(self._merged_facts) > MAX_CACHED_RECORD_COUNT:
+                del self._merged_facts[next(iter(self._merged_facts))]
+        return merged
+
+    def _check_observation(self, observation: Observation) -> str | None:
+        if not observation.read_files:
+            return None
+        if (layer := self._layers.get(observation)) is None:
+            layer = self._split_files(observation)
+            if path := self._check_files(layer.open_files) or self._check_files(layer.closed_files):
+                return path
+            self._layers[observation] = layer
+            return None
+        return self._check_files(layer.open_files) or self._check_closed_files(layer)
+
+    def _split_files(self, observation: Observation) -> _Layer:
+        immutable_devices, _ = _read_devices(time.monotonic() // MOUNT_TABLE_INTERVAL_S)
+        open_paths, open_files, closed_files = observation.open_paths, {}, {}
+        for path, file in observation.read_files.items():
+            is_open = open_paths is None or path in open_paths
+            if (is_open and file.device not in immutable_devices) or is_own_name(
+                self._context.label_path(path)
+            ):
+                open_files[path] = file
+            elif file.device not in immutable_devices:
+                closed_files[path] = file
+        versions = sorted((path, file.version) for path, file in closed_files.items())
+        return _Layer(open_files, closed_files, hashlib.sha256(ascii(versions).encode()).digest())
+
+    def _check_closed_files(self, layer: _Layer) -> str | None:
+        table, now_ns = self._hasher.table, time.monotonic_ns()
+        checked_at_ns = int.from_bytes(table.read_value(layer.closed_files_key) or b"")
+        if not layer.closed_files or 0 <= now_ns - checked_at_ns < CLOSED_FILES_INTERVAL_NS:
+            return None
+        if not (path := self._check_files(layer.closed_files)):
+            table.write_value(layer.closed_files_key, now_ns.to_bytes(32))
+        return path
+
+    def _check_files(self, files: dict[str, HashedFile]) -> str | None:
+        _, network_devices = _read_devices(time.monotonic() // MOUNT_TABLE_INTERVAL_S)
+        for path, file in files.items():
+            try:
+                if not file.is_settled:
+                    files[path] = current_file = self._hasher.hash_file(path)
+                    if (current_file.digest, current_file.version) != (file.digest, file.version):
+                        files[path] = file
+                        return path
+                elif get_file_version(_read_status(path, file.device in network_devices)) != file.version:
+                    return path
+            except OSError:
+                return path
+        return None
+
+
+def _read_status(path: str, is_remote: bool) -> os.stat_result:
+    """Only opening a file makes an NFS client revalidate its cached attributes."""
+    if not is_remote:
+        return os.stat(path)
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        return os.fstat(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@functools.lru_cache(1)
+def _read_devices(_period: float) -> tuple[set[int], set[int]]:
+    return list_immutable_devices(), list_network_devices()

@@ -1,0 +1,182 @@
+"""Collects the facts of one observation."""
+
+import functools
+import os
+from collections.abc import Iterable
+
+from skyledger.software.context import Context
+from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher, HashedFile
+from skyledger.software.evaluation import LISTING_SUFFIXES, NO_LINK, evaluate_fact
+from skyledger.software.exclusions import CREATED_DIRECTORIES
+from skyledger.software.observations import Observation
+from skyledger.software.paths import PathSelector
+from skyledger.software.records import ABSENT, MAX_FACT_COUNT, Facts, is_own_name
+from skyledger.system.file_versions import read_file_version
+
+MAX_HASHED_BYTES = 64 << 30  # The job waits while its file is hashed.
+_DIRECTORY_VALUES = ("directory", NO_LINK, "True")
+
+
+class FactCollector:
+    """Its methods take paths from `PathSelector.resolve_path`."""
+
+    def __init__(self, context: Context, selector: PathSelector, hasher: FileHasher) -> None:
+        self._context = context
+        self._selector = selector
+        self._hasher = hasher
+        self._facts: Facts = {}
+        self._names: dict[str, str] = {}  # By path.
+        self._read_files: dict[str, HashedFile] = {}
+        self._changed_names: set[str] = set()
+        self._writable_paths: set[str] = set()  # Existing files that the attempt has opened for writing.
+        self._modified_directories: set[str] = set()
+        self._roles: dict[str, str] = {}
+
+    def get_name(self, path: str) -> str:
+        """Return "" if `path` is no fact. Past the limit, only the pipeline's own files still are."""
+        if (name := self._names.get(path)) is None:
+            name = self._selector.select_name(path)
+            if len(self._facts) > MAX_FACT_COUNT and not is_own_name(name):
+                return ""
+            if len(self._names) <= MAX_FACT_COUNT:
+                self._names[path] = name
+        return name
+
+    def get_value(self, aspect: str, path: str) -> str | None:
+        return self._facts.get((aspect, self.get_name(path)))
+
+    def add_fact(self, aspect: str, path: str, value: str | None = None) -> None:
+        """Without `value`, the fact is evaluated now."""
+        if not (name := self.get_name(path)):
+            return
+        if value is None:
+            value = evaluate_fact(aspect, path, self._context, self._hasher)
+        if aspect not in LISTING_SUFFIXES and (
+            name in CREATED_DIRECTORIES
+            or ((value in _DIRECTORY_VALUES or value == name) and self._selector.is_ancestor(path))
+        ):
+            return
+        if self._facts.setdefault((aspect, name), value) != value:
+            if aspect in LISTING_SUFFIXES:
+                self._modified_directories.add(path)
+            elif aspect != "size":  # Other jobs append to a log. The check covers a file that was read.
+                self._changed_names.add(name)
+
+    def add_opaque_fact(self, name: str, cause: str) -> None:
+        if len(self._facts) <= MAX_FACT_COUNT:
+            self._facts.setdefault(("opaque", name), cause)
+
+    def add_opaque_path(self, path: str, cause: str) -> None:
+        if name := self.get_name(path):
+            self.add_opaque_fact(name, cause)
+
+    def add_contents(self, paths: Iterable[str], readable_path: str) -> HashedFile | None:
+        """Record the file at `readable_path` under each of `paths`."""
+        if not (names := {path: name for path in paths if path and (name := self.get_name(path))}):
+            return None
+        if os.stat(readable_path).st_size > MAX_HASHED_BYTES:
+            self.add_opaque_fact(min(names.values()), f"it exceeds {MAX_HASHED_BYTES >> 30} GiB")
+            return None
+        file = self._hasher.hash_file(readable_path)
+        for path, name in names.items():
+            self.add_fact("content", path, file.digest)
+            if self._read_files.setdefault(path, file).version != file.version:
+                self._changed_names.add(name)
+        return file
+
+    def add_bytecode(self, path: str, readable_path: str) -> None:
+        if self.get_name(path):
+            self.add_fact(
+                "bytecode", path, self._hasher.hash_file(readable_path, BYTECODE_HEADER_BYTES).digest
+            )
+
+    def add_role(self, path: str, role: str) -> None:
+        """`role` is `program`, `library` or `module`."""
+        if self.get_name(path):
+            self._roles.setdefault(path, role)
+
+    def note_change(self, path: str) -> None:
+        if name := self.get_name(path):
+            self._changed_names.add(name)
+
+    def note_modified_directory(self, path: str) -> None:
+        self._modified_directories.add(path)
+
+    def note_writable_path(self, path: str) -> None:
+        if self.get_name(path):
+            self._writable_paths.add(path)
+
+    def note_written_path(self, path: str) -> None:
+        self._selector.add_written_path(path)
+        self.forget_version(path)
+
+    def forget_version(self, path: str) -> None:
+        """The attempt itself has changed the file's version."""
+        self._read_files.pop(path, None)
+
+    def build_observation(self, ends_job: bool, open_paths: frozenset[str] | None) -> Observation:
+        self._settle_writable_paths()
+        self._settle_written_paths(self._selector.take_written_paths(ends_job))
+        qualify_name = functools.cache(_qualify_directory)
+        for path, role in self._roles.items():
+            # `submit`'s record already determines the pipeline's own files.
+            if self.get_value("content", path) and not is_own_name(name := self.get_name(path)):
+                directory, file_name = os.path.split(path)
+                package = "" if role == "program" else qualify_name(directory)
+                self._facts["role", name] = f"{role} {package}{file_name}"
+        self._facts |= {("unchecked", pattern): "" for pattern in self._selector.used_patterns}
+        self._selector.used_patterns.clear()
+        return Observation(self._facts, self._read_files, frozenset(self._changed_names), open_paths)
+
+    def _settle_writable_paths(self) -> None:
+        """Discarding an attempt for its own write would repeat for ever."""
+        for path in self._writable_paths:
+            self._facts.pop(("size", name := self.get_name(path)), None)
+            if (file := self._read_files.get(path)) and read_file_version(path) != file.version:
+                self.add_opaque_fact(name, "the job read and wrote it")
+                self.forget_version(path)
+                self._changed_names.discard(name)
+
+    def _settle_written_paths(self, paths: list[str]) -> None:
+        """A path that the attempt missed and then created counts in its final state."""
+        parents = {os.path.dirname(path) for path in paths}
+        for path in self._modified_directories:
+            if path in parents:
+                self.add_opaque_path(path, "the job listed and modified it")
+            else:
+                self.note_change(path)
+        removed_names = set()
+        for path in paths:
+            if not (name := self.get_name(path)):
+                continue
+            self._facts.pop(("size", name), None)
+            if not (exists := os.path.lexists(path)):
+                removed_names.add(name)
+            if self._facts.get(("type", name)) == ABSENT:
+                for aspect in ("type", "link"):
+                    self._facts.pop((aspect, name), None)
+                if exists or not self._selector.is_temporary(path):
+                    for aspect in ("type", "content") if os.path.isfile(path) else ("type",):
+                        self.add_fact(aspect, path)
+        if removed_names:  # What the attempt missed in its own temporary directory is no fact.
+            self._facts = {
+                key: value
+                for key, value in self._facts.items()
+                if key[1] in removed_names or not _has_ancestor(key[1], removed_names) or key[0] == "content"
+            }
+
+
+def _has_ancestor(name: str, directories: set[str]) -> bool:
+    while name := name.rpartition("/")[0]:
+        if name in directories:
+            return True
+    return False
+
+
+def _qualify_directory(directory: str) -> str:
+    """Return the path of `directory` in its Python package, with a final slash, or "" outside one."""
+    prefix = ""
+    while directory != "/" and os.path.lexists(f"{directory}/__init__.py"):
+        directory, name = os.path.split(directory)
+        prefix = f"{name}/{prefix}"
+    return prefix

@@ -1,0 +1,184 @@
+"""ptrace(2) and seccomp(2) through `ctypes`. Nothing here changes a tracee's registers or memory."""
+
+import ctypes
+import errno
+import operator
+import os
+import struct
+import sys
+
+from skyledger.software.system_calls import (
+    ARCHITECTURES,
+    AT_FDCWD,
+    HIGHEST_REVIEWED_NUMBER,
+    Architecture,
+    SystemCall,
+)
+
+WAIT_FLAGS = 0x40000000  # `__WALL`
+CONTINUE, CONTINUE_TO_CALL, INTERRUPT, LISTEN = 7, 24, 0x4207, 0x4208
+EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_EXEC, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 4, 7, 128
+SYSTEM_CALL_STOP = 0x85  # SIGTRAP, with the bit of `PTRACE_O_TRACESYSGOOD`.
+MAX_PATH_BYTES = 4096
+
+_GET_EVENT_MESSAGE, _GET_SIGNAL_INFORMATION, _GET_REGISTERS, _SEIZE = 0x4201, 0x4202, 0x4204, 0x4206
+_NT_PRSTATUS = 1
+_TRACE_OPTIONS = 0x1F  # `PTRACE_O_TRACE` SYSGOOD, FORK, VFORK, CLONE and EXEC.
+# Without its tracer, a filtered call would fail with ENOSYS. `PTRACE_O_EXITKILL` ends the process first.
+_FILTER_OPTIONS = 0x80 | 0x100000
+_PR_SET_NO_NEW_PRIVS, _SECCOMP_SET_MODE_FILTER = 38, 1
+_SECCOMP_FILTER_FLAG_SPEC_ALLOW = 4  # Otherwise some kernels enable slow CPU mitigations for the process.
+_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_GREATER, _RETURN = 0x20, 0x15, 0x25, 0x06
+_NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16  # In `seccomp_data`.
+_ALLOW, _TRACE = 0x7FFF0000, 0x7FF00000
+_ADDRESS_MASK = (1 << 56) - 1  # aarch64 ignores a pointer's top byte.
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def get_architecture() -> Architecture:
+    """Raises `OSError`."""
+    machine = os.uname().machine
+    if sys.platform != "linux" or machine not in ARCHITECTURES or struct.calcsize("P") != 8:
+        raise OSError(errno.ENOSYS, f"tracing needs 64-bit Linux on {' or '.join(ARCHITECTURES)}")
+    return ARCHITECTURES[machine]
+
+
+def install_filter() -> None:
+    """Make this process and its descendants stop at `SYSTEM_CALLS`. It must be attached. Raises `OSError`."""
+    architecture = get_architecture()
+    instructions = build_filter(architecture)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *item) for item in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    arguments = (architecture.seccomp_number, _SECCOMP_SET_MODE_FILTER, _SECCOMP_FILTER_FLAG_SPEC_ALLOW)
+    if _libc.prctl(*map(ctypes.c_ulong, (_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))) or _libc.syscall(
+        *map(ctypes.c_long, arguments), program
+    ):
+        raise _build_error("seccomp")
+
+
+def build_filter(architecture: Architecture) -> list[tuple[int, int, int, int]]:
+    """Return classic BPF: each opcode, its jumps for true and for false, and its constant."""
+    trace, allow = (_RETURN, 0, 0, _TRACE), (_RETURN, 0, 0, _ALLOW)
+    instructions = [
+        *[(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, architecture.audit_number), trace],
+        *[(_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_GREATER, 0, 1, HIGHEST_REVIEWED_NUMBER), trace],
+    ]
+    for number, call in architecture.calls.items():
+        body = [trace]
+        if call.condition:
+            index, value = call.condition
+            offset = _ARGUMENTS_OFFSET + 8 * index
+            comparison = (_JUMP_IF_EQUAL, 1, 0, 0) if value is None else (_JUMP_IF_EQUAL, 0, 1, value)
+            body = [(_LOAD, 0, 0, offset), comparison, trace, allow]
+        instructions += [(_JUMP_IF_EQUAL, 0, len(body), number), *body]
+    return [*instructions, allow]
+
+
+def meets_condition(call: SystemCall, arguments: tuple[int, ...]) -> bool:
+    """The filter's test of `call.condition`, for a process without one."""
+    if call.condition is None:
+        return True
+    index, value = call.condition
+    argument = arguments[index] & 0xFFFFFFFF
+    return argument != 0 if value is None else argument == value
+
+
+class Ptrace:
+    """The requests of one tracer. Only the thread that has attached a tracee may make them."""
+
+    def __init__(self) -> None:
+        self.architecture = architecture = get_architecture()
+        self._request = _libc["ptrace"]
+        self._request.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
+        self._request.restype = ctypes.c_long
+        self._registers = (ctypes.c_int64 * architecture.register_count)()
+        self._register_bytes = ctypes.sizeof(self._registers)
+        self._vector = (ctypes.c_size_t * 2)(ctypes.addressof(self._registers), 0)
+        self._vector_address = ctypes.addressof(self._vector)
+        self._select_arguments = operator.itemgetter(*architecture.argument_registers)
+
+    def seize(self, pid: int, uses_filter: bool) -> None:
+        if self._request(_SEIZE, pid, None, _TRACE_OPTIONS | _FILTER_OPTIONS * uses_filter):
+            raise _build_error("ptrace")
+
+    def resume(self, request: int, pid: int, signal_number: int = 0) -> None:
+        """It fails only if SIGKILL has ended the stop."""
+        self._request(request, pid, None, signal_number)
+
+    def is_stopped(self, pid: int) -> bool:
+        return not self._request(_GET_EVENT_MESSAGE, pid, None, ctypes.byref(ctypes.c_ulong()))
+
+    def read_call_number(self, pid: int) -> int | None:
+        """Return None for a 32-bit program."""
+        self._vector[1] = self._register_bytes
+        if self._request(_GET_REGISTERS, pid, _NT_PRSTATUS, self._vector_address):
+            raise _build_error("ptrace")
+        is_native = self._vector[1] == self._register_bytes
+        return int(self._registers[self.architecture.number_register]) if is_native else None
+
+    def get_arguments(self) -> tuple[int, ...]:
+        """Return those of the latest `read_call_number`."""
+        arguments: tuple[int, ...] = self._select_arguments(self._registers)
+        return arguments
+
+    def read_result(self, pid: int) -> int:
+        self.read_call_number(pid)
+        return int(self._registers[self.architecture.result_register])
+
+    def read_event_pid(self, pid: int) -> int:
+        if self._request(_GET_EVENT_MESSAGE, pid, None, ctypes.byref(message := ctypes.c_ulong())):
+            raise _build_error("ptrace")
+        return message.value
+
+    def read_signal_origin(self, pid: int) -> tuple[int, int]:
+        """Return `si_code` and `si_pid`."""
+        if self._request(_GET_SIGNAL_INFORMATION, pid, None, information := (ctypes.c_int * 32)()):
+            raise _build_error("ptrace")
+        return information[2], information[4]
+
+
+class Tracee:
+    """The memory and descriptors of one thread. The methods raise `OSError`."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self._memory_descriptor: int | None = None
+
+    def close_memory(self) -> None:
+        """The descriptor is invalid after an `execve`."""
+        if self._memory_descriptor is not None:
+            os.close(self._memory_descriptor)
+            self._memory_descriptor = None
+
+    def read_memory(self, address: int, byte_count: int) -> bytes:
+        if self._memory_descriptor is None:
+            self._memory_descriptor = os.open(f"/proc/{self.pid}/mem", os.O_RDONLY)
+        return os.pread(self._memory_descriptor, byte_count, address & _ADDRESS_MASK)
+
+    def read_string(self, address: int) -> str:
+        if not address:
+            return ""
+        if b"\0" not in (data := self.read_memory(address, 256)):
+            data = self.read_memory(address, MAX_PATH_BYTES)
+        return os.fsdecode(data.partition(b"\0")[0])
+
+    def get_descriptor_path(self, argument: int) -> str:
+        descriptor = ctypes.c_int(argument).value
+        return f"/proc/{self.pid}/cwd" if descriptor == AT_FDCWD else f"/proc/{self.pid}/fd/{descriptor}"
+
+    def qualify_path(self, path: str, directory_argument: int = AT_FDCWD) -> str:
+        """Return an absolute path. It keeps its symbolic links, and therefore each `..`."""
+        if not path.startswith("/"):
+            path = f"{os.readlink(self.get_descriptor_path(directory_argument))}/{path}"
+        return normalize_path(path)
+
+
+def normalize_path(path: str) -> str:
+    if "//" in path or "/./" in path or path.endswith(("/", "/.")):
+        return "/" + "/".join(part for part in path.split("/") if part not in ("", "."))
+    return path
+
+
+def _build_error(call_name: str) -> OSError:
+    return OSError(ctypes.get_errno(), f"{call_name} failed: {os.strerror(ctypes.get_errno())}")

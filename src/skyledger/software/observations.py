@@ -1,0 +1,52 @@
+"""What a tracer reports to its worker: facts, and the versions of the files that they came from."""
+
+import hashlib
+from collections.abc import Mapping
+
+from skyledger.software.digests import HashedFile
+from skyledger.software.records import FactKey
+
+
+class Observation:
+    """Immutable and picklable."""
+
+    def __init__(
+        self,
+        facts: Mapping[FactKey, str],
+        read_files: Mapping[str, HashedFile] | None = None,
+        changed_names: frozenset[str] = frozenset(),
+        open_paths: frozenset[str] | None = None,
+    ) -> None:
+        self.facts = facts
+        self.read_files = read_files or {}  # By path.
+        self.changed_names = changed_names  # These had two values. Any discards the attempt.
+        self.open_paths = open_paths  # The files that a process could still read. None means all.
+        self.facts_digest = hashlib.sha256(ascii(sorted(facts.items())).encode()).digest()
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.facts or self.read_files or self.changed_names)
+
+
+def merge_observations(first: Observation, *others: Observation) -> Observation:
+    """Return `first` itself if `others` add nothing to it."""
+    if all(other.is_empty for other in others):
+        return first
+    facts, read_files, changed_names = dict(first.facts), dict(first.read_files), set(first.changed_names)
+    for other in others:
+        changed_names |= other.changed_names.union(add_facts(facts, other.facts))
+        for path, file in other.read_files.items():
+            read_files.setdefault(path, file)  # If the versions differ, the check rejects the earlier one.
+    sizes = (len(facts), len(read_files), len(changed_names))
+    if sizes == (len(first.facts), len(first.read_files), len(first.changed_names)):
+        return first
+    return Observation(facts, read_files, frozenset(changed_names))
+
+
+def add_facts(facts: dict[FactKey, str], new_facts: Mapping[FactKey, str]) -> list[str]:
+    """Return the names that would have two values."""
+    return [
+        name
+        for (aspect, name), value in new_facts.items()
+        if facts.setdefault((aspect, name), value) != value and aspect not in ("size", "opaque", "role")
+    ]

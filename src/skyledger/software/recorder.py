@@ -1,0 +1,363 @@
+"""Converts an attempt's system calls into facts. Each value comes from the call's result where it has one."""
+
+import contextlib
+import errno
+import os
+import re
+import stat
+from collections.abc import Iterable
+
+from skyledger.software.bytecode import BytecodeRule
+from skyledger.software.calls import PathCall, read_file_status, read_new_path
+from skyledger.software.collection import FactCollector
+from skyledger.software.context import Context
+from skyledger.software.digests import FileHasher
+from skyledger.software.evaluation import (
+    ACCESS_MODES,
+    NO_LINK,
+    describe_mode,
+    encode_listing,
+    encode_module_entries,
+    list_entries,
+)
+from skyledger.software.exclusions import KERNEL_PATH
+from skyledger.software.kernel import Tracee, get_architecture
+from skyledger.software.observations import Observation
+from skyledger.software.paths import PathSelector
+from skyledger.software.records import ABSENT
+from skyledger.software.sockets import SocketMonitor
+from skyledger.software.system_calls import AT_SYMLINK_NOFOLLOW, SystemCall
+from skyledger.system.file_versions import FileVersion, get_file_version
+from skyledger.system.procfs import list_open_paths, read_mapped_paths
+
+MARKER_PREFIX = "/proc/self/skyledger/"  # The import hook passes a message by probing a path under it.
+MAX_INTERPRETER_COUNT = 6  # The kernel follows at most 5 `#!` lines.
+MIN_IMPORTED_FILE_COUNT = 32  # With fewer, checking all files costs less than finding the closed ones.
+_INTERPRETER_LINE = re.compile(rb"#![ \t]*([^ \t\n\0]+)")
+_LIBRARY_PATH = re.compile(r"\.so(?:\.[\d.]+)?\Z")
+_RENAME_EXCHANGE = 2
+_DELETED_SUFFIX = " (deleted)"
+
+Listing = tuple[FileVersion, dict[str, str]]
+
+
+class Recorder:
+    """Nothing under `private_directories` is a fact, but the targets of symbolic links there are.
+
+    An entry that ends with "-" stands for all directories whose path starts with it.
+    """
+
+    def __init__(self, context: Context, private_directories: Iterable[str]) -> None:
+        self.interference = ""  # What the job did that tracing prevents.
+        self.has_container = False
+        self._context = context
+        self._architecture = get_architecture()
+        self._selector = PathSelector(context, private_directories)
+        self._hasher = FileHasher()
+        self._collector = FactCollector(context, self._selector, self._hasher)
+        self._bytecode = BytecodeRule(context, lambda: self._collector)
+        self._sockets = SocketMonitor()
+        self._listings: dict[int, dict[str, Listing]] = {}  # By thread, until their aspect is known.
+        self._reader_pids: set[int] = set()
+        self._read_count = 0
+
+    def ignore_paths(self, paths: Iterable[str]) -> None:
+        """Omit a job's declared inputs, until an observation ends the job."""
+        self._selector.add_input_paths(paths)
+
+    def take_observation(self, ends_job: bool) -> Observation:
+        """Return what is new since the previous call. `ends_job` is false if the process's work continues."""
+        try:
+            for pid in list(self._listings):
+                self._add_listings(pid, "names")
+            for name in self._sockets.take_listeners(ends_job):
+                self._add_endpoint(name, "another process may have sent data to it")
+            open_paths = None
+            if not ends_job and self._read_count >= MIN_IMPORTED_FILE_COUNT:
+                open_paths = frozenset[str]().union(*map(list_open_paths, self._reader_pids)) or None
+            return self._collector.build_observation(ends_job, open_paths)
+        except Exception as error:
+            return Observation({("opaque", "tracer"): _describe_error(error)})
+        finally:
+            self._collector = FactCollector(self._context, self._selector, self._hasher)
+            self._read_count = 0
+
+    def add_opaque_fact(self, name: str, cause: str) -> None:
+        self._collector.add_opaque_fact(name, cause)
+
+    def note_error(self, error: Exception) -> None:
+        self.add_opaque_fact("tracer", _describe_error(error))
+
+    def note_interference(self, name: str, cause: str) -> None:
+        self.interference = cause
+        self.add_opaque_fact(name, cause)
+
+    def note_exit(self, pid: int) -> None:
+        self._add_listings(pid, "names")
+        self._bytecode.note_exit(pid)
+        self._reader_pids.discard(pid)
+
+    def record_opaque_call(self, call_name: str, result: int) -> None:
+        if result >= 0:
+            self.add_opaque_fact(f"system call {call_name}", "it reads data without naming a path")
+
+    def record_container_call(self, call_name: str, result: int) -> None:
+        self.has_container |= result >= 0
+        if result >= 0 and self._context.environment is None:
+            self.add_opaque_fact(
+                f"system call {call_name}", "the job started a container; declare environment"
+            )
+
+    def record_socket_call(
+        self, tracee: Tracee, kind: SystemCall, arguments: tuple[int, ...], result: int
+    ) -> None:
+        for name in self._sockets.find_peers(tracee, kind, arguments, result):
+            if result == -errno.ENOENT and name.startswith("/"):
+                if path := self._selector.resolve_path(name):
+                    self._collector.add_fact("type", path, ABSENT)
+            else:
+                self._add_endpoint(name, "the job used this socket")
+
+    def record_listing(self, tracee: Tracee, descriptor: int) -> None:
+        """`readdir` ends with an empty `getdents`, so equal versions at both calls enclose the listing."""
+        descriptor_path = tracee.get_descriptor_path(descriptor)
+        path = self._selector.resolve_path(os.readlink(descriptor_path))
+        if not path or self._is_in_container(tracee) or self._bytecode.is_in_cache(path):
+            return
+        if self._collector.get_name(path) and not path.endswith(_DELETED_SUFFIX):
+            version = get_file_version(os.stat(descriptor_path))
+            if path not in (listings := self._listings.setdefault(tracee.pid, {})):
+                listings[path] = version, list_entries(descriptor_path)
+            elif listings[path][0] != version:
+                self._collector.note_modified_directory(path)
+
+    def record_marker(self, tracee: Tracee, message: str) -> None:
+        """See `import_hook/sitecustomize.py` for the messages."""
+        aspect, _, details = message.partition("/")
+        if aspect == "module":
+            directory, name, entries = details.rsplit("\n", 2)
+            path = self._selector.resolve_path(tracee.qualify_path(directory))
+            if path and not self._is_in_container(tracee) and self._collector.get_name(path):
+                value = encode_module_entries(name, entries.split("/"))
+                self._collector.add_fact("module", os.path.join(path, name), value)
+        elif aspect == "importer":
+            self._listings.pop(tracee.pid, None)
+        else:
+            self._add_listings(tracee.pid, aspect)
+
+    def record_call(self, tracee: Tracee, call: PathCall, result: int) -> None:
+        operation, path = call.kind.operation, call.path
+        if self._is_in_container(tracee):
+            if operation == "open" and result >= 0:
+                self._record_container_open(tracee, call, result)
+        elif self._bytecode.is_in_cache(path):
+            is_read = operation == "open" and call.flags & os.O_ACCMODE == os.O_RDONLY
+            if is_read and (path := self._selector.resolve_path(path)):
+                descriptor_path = tracee.get_descriptor_path(result) if result >= 0 else None
+                self._bytecode.record_read(tracee.pid, path, descriptor_path)
+        elif operation == "open" and result >= 0:
+            self._record_open(tracee, call, tracee.get_descriptor_path(result))
+        elif operation in ("rename", "link") and result == 0:
+            self._record_move(call, read_new_path(tracee, call))
+        elif operation in ("create", "remove") and result == 0:
+            self._collector.note_written_path(path)
+        else:
+            if (path := self._selector.resolve_path(path)) and self._collector.get_name(path):
+                self._record_probe(tracee, call, path, result)
+            if operation in ("rename", "link"):  # The failure may be due to the second path.
+                self._record_destination(read_new_path(tracee, call))
+
+    def record_execution(self, tracee: Tracee, path: str) -> None:
+        """The kernel opens the program, its `#!` interpreters and the ELF loader without a system call."""
+        self._add_listings(tracee.pid, "names")
+        if self._is_in_container(tracee):
+            return
+        for _ in range(MAX_INTERPRETER_COUNT):
+            if KERNEL_PATH.match(path) or path.endswith(_DELETED_SUFFIX):
+                break
+            try:
+                path = self._record_program(tracee, path)
+            except FileNotFoundError:
+                self._collector.note_change(self._selector.resolve_path(path))
+                break
+            if not path:
+                break
+        for mapped_path in read_mapped_paths(tracee.pid):
+            if not mapped_path.endswith(_DELETED_SUFFIX):
+                self._collector.add_contents([self._selector.resolve_path(mapped_path)], mapped_path)
+
+    def _record_program(self, tracee: Tracee, path: str) -> str:
+        """Return the path of its interpreter, or ""."""
+        mode, interpreter = os.stat(path).st_mode, _read_interpreter(tracee, path)
+        if mode & stat.S_ISUID and not interpreter:
+            self.note_interference(self._context.label_path(path), f"the job ran the setuid program {path}")
+        if selected_path := self._selector.resolve_path(path):
+            self._collector.add_fact("type", selected_path, describe_mode(mode))
+            self._collector.add_role(selected_path, "program")
+            readable_path = path if interpreter else f"/proc/{tracee.pid}/exe"
+            self._add_contents(selected_path, os.path.realpath(path), readable_path)
+        return interpreter
+
+    def _record_open(self, tracee: Tracee, call: PathCall, descriptor_path: str) -> None:
+        path, flags, collector = call.path, call.flags, self._collector
+        real_path = os.readlink(descriptor_path)
+        if KERNEL_PATH.match(path) and real_path.startswith("/") and not real_path.endswith(_DELETED_SUFFIX):
+            path = real_path  # Such as /proc/self/cwd/NAME.
+        if not (path := self._selector.resolve_path(path)) or flags & os.O_TMPFILE == os.O_TMPFILE:
+            return None
+        mode = os.stat(descriptor_path).st_mode
+        if stat.S_ISLNK(mode):
+            return collector.add_fact("link", path)
+        if stat.S_ISDIR(mode):
+            collector.add_fact("target", path, self._context.label_path(real_path))
+            collector.add_fact("readable", path)
+        elif flags & os.O_PATH:
+            collector.add_fact("size", path)
+        elif not stat.S_ISREG(mode):
+            if not KERNEL_PATH.match(real_path):
+                collector.add_opaque_path(path, "it is a FIFO or a device")
+        elif flags & os.O_TRUNC or flags & os.O_EXCL or call.creates_file:
+            if (
+                call.creates_file and flags & os.O_ACCMODE != os.O_WRONLY
+            ):  # It would have read an existing one.
+                collector.add_fact("type", path, ABSENT)
+            collector.note_written_path(real_path)
+            return collector.note_written_path(path)
+        else:
+            if flags & os.O_ACCMODE != os.O_RDONLY:
+                collector.note_writable_path(path)
+                collector.note_writable_path(real_path)
+            if flags & os.O_ACCMODE != os.O_WRONLY:
+                self._add_contents(path, real_path, descriptor_path)
+                self._reader_pids.add(tracee.pid)
+                if _LIBRARY_PATH.search(path):
+                    collector.add_role(path, "library")
+            elif flags & os.O_CREAT:
+                return None
+        if flags & os.O_NOFOLLOW and not call.follows_link:
+            collector.add_fact("link", path, NO_LINK)
+        return collector.add_fact("type", path, describe_mode(mode))
+
+    def _record_container_open(self, tracee: Tracee, call: PathCall, descriptor: int) -> None:
+        """`environment` stands for the container, but not for the worker's files that it mounts."""
+        descriptor_path = tracee.get_descriptor_path(descriptor)
+        with contextlib.suppress(OSError):
+            if not os.path.samefile(descriptor_path, call.path):
+                return
+            self._record_open(tracee, call, descriptor_path)
+
+    def _add_contents(self, path: str, real_path: str, readable_path: str) -> None:
+        """Another attempt may name the file without the symbolic link."""
+        self._read_count += 1
+        if real_path == path or real_path.endswith(_DELETED_SUFFIX) or self._selector.is_declared(path):
+            self._collector.add_contents([path], readable_path)
+        elif not self._selector.is_declared(real_path):
+            self._collector.add_contents([path, self._selector.resolve_path(real_path)], readable_path)
+        else:
+            self._collector.add_fact("target", path, self._context.label_path(real_path))
+
+    def _record_probe(self, tracee: Tracee, call: PathCall, path: str, result: int) -> None:
+        """Record a call that has failed, or that only inspects `path`."""
+        operation, collector = call.kind.operation, self._collector
+        inspects_link = operation == "readlink" or (operation == "stat" and call.flags & AT_SYMLINK_NOFOLLOW)
+        if inspects_link or (result < 0 and os.path.islink(path)):
+            collector.add_fact("link", path)
+        if operation == "stat" and result == 0:
+            status = read_file_status(tracee, call, self._architecture)
+            if status and not stat.S_ISLNK(status.mode):
+                collector.add_fact("type", path, describe_mode(status.mode))
+                if stat.S_ISREG(status.mode):
+                    collector.add_fact("size", path, str(status.version[0]))
+                    if path.endswith(".py"):
+                        self._bytecode.note_source(tracee.pid, path, status.version)
+                return
+        if result == -errno.ENOENT and operation not in ("rename", "link"):
+            self._record_absence(tracee, call, path)
+            return
+        collector.add_fact("type", path)
+        file_type = collector.get_value("type", path)
+        if result >= 0 and not inspects_link and file_type == ABSENT:
+            collector.note_change(path)
+        if operation == "chdir":
+            collector.add_fact("target", path)
+        elif file_type in ("file", "executable") and (operation == "stat" or result == -errno.ENOEXEC):
+            collector.add_fact("size" if operation == "stat" else "content", path)
+        tested_modes = call.flags if operation == "probe" else os.X_OK if operation == "chdir" else 0
+        for aspect, access_mode in ACCESS_MODES.items():
+            if tested_modes & access_mode or result == -errno.EACCES:
+                collector.add_fact(aspect, path)
+
+    def _record_absence(self, tracee: Tracee, call: PathCall, path: str) -> None:
+        """ENOENT may refer to the parent of a new file, or to a program's interpreter."""
+        operation = call.kind.operation
+        if operation == "create" or (operation == "open" and call.flags & os.O_CREAT):
+            path = self._selector.resolve_path(os.path.dirname(path))
+            if path:
+                self._collector.add_fact("type", path)
+            return
+        for _ in range(MAX_INTERPRETER_COUNT if operation == "execute" else 0):
+            try:
+                interpreter = _read_interpreter(tracee, path)
+                self._collector.add_contents([path], path)
+            except OSError:
+                break
+            if not (path := interpreter):
+                self._collector.add_opaque_path(call.path, "its loader was missing, or it has just appeared")
+                return
+        self._collector.add_fact("type", path, ABSENT)
+
+    def _record_destination(self, path: str) -> None:
+        for item in (path, os.path.dirname(path)):
+            if item := self._selector.resolve_path(item):
+                self._collector.add_fact("type", item)
+
+    def _record_move(self, call: PathCall, new_path: str) -> None:
+        """The attempt may read a shared file under its new name, which is private."""
+        collector = self._collector
+        moves = [(call.path, new_path)]
+        if call.flags & _RENAME_EXCHANGE:
+            moves.append((new_path, call.path))
+        for old_path, current_path in moves:
+            if not (path := self._selector.resolve_path(old_path)):
+                continue
+            if os.path.isfile(current_path):
+                collector.forget_version(path)  # The call itself has changed the ctime.
+                collector.add_contents([path], current_path)
+                if call.kind.operation == "link":
+                    collector.add_fact("link", path)
+            else:
+                collector.add_opaque_path(path, f"the job called {call.kind.name} on it")
+        if call.kind.operation == "rename":
+            collector.note_written_path(call.path)
+        collector.note_written_path(new_path)
+
+    def _add_listings(self, pid: int, aspect: str) -> None:
+        for path, (_, entries) in self._listings.pop(pid, {}).items():
+            self._collector.add_fact(aspect, path, encode_listing(aspect, entries))
+
+    def _add_endpoint(self, name: str, cause: str) -> None:
+        if name.startswith("/"):
+            if path := self._selector.resolve_path(name):
+                self._collector.add_opaque_path(path, cause)
+        elif not self._selector.is_declared(name):
+            self.add_opaque_fact(name, cause)
+
+    def _is_in_container(self, tracee: Tracee) -> bool:
+        return self.has_container and not all(
+            os.path.samefile(f"/proc/{tracee.pid}/{name}", f"/proc/self/{name}")
+            for name in ("ns/mnt", "root")
+        )
+
+
+def _read_interpreter(tracee: Tracee, path: str) -> str:
+    descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        match = _INTERPRETER_LINE.match(os.read(descriptor, 256))
+    finally:
+        os.close(descriptor)
+    return tracee.qualify_path(os.fsdecode(match[1])) if match else ""
+
+
+def _describe_error(error: Exception) -> str:
+    """The message omits paths, whose PIDs would give each attempt another record."""
+    return f"{type(error).__name__}: {error.strerror if isinstance(error, OSError) else error}"

@@ -1,0 +1,288 @@
+"""What a traced job reads decides its reuse, and whether it can be published with another."""
+
+import os
+import shutil
+import socket
+import sqlite3
+import subprocess
+
+import pytest
+
+from skyledger.software import collection, records
+from tests.software.attempts import PAUSE, SHELL, list_conflicts, requires_tracing
+from tests.software.cases import CHANGES, IRRELEVANT_CHANGES
+
+pytestmark = requires_tracing
+
+
+def create_wal_database(path):
+    connection = sqlite3.connect(path)
+    connection.executescript("pragma journal_mode = wal; create table g (gain)")
+    connection.close()
+
+
+@pytest.mark.parametrize("identifier", CHANGES)
+def test_change_prevents_reuse_and_a_mixed_release(site, identifier):
+    source, files, change = CHANGES[identifier]
+    site.write_files(files)
+    first = site.run_job(source)
+    assert (first.exit_code, first.discard_reasons) == (0, []), first.output
+    assert site.list_stale_names(first) == []
+    assert list_conflicts(first.record, site.run_job(source).record) == []
+    site.write_files(change)
+    assert site.list_stale_names(first)
+    second = site.run_job(source)
+    assert second.output != first.output
+    assert list_conflicts(first.record, second.record)
+
+
+@pytest.mark.parametrize("identifier", IRRELEVANT_CHANGES)
+def test_irrelevant_change_keeps_reuse_and_the_release(site, identifier):
+    source, files, change = IRRELEVANT_CHANGES[identifier]
+    site.write_files(files)
+    create_wal_database(site.root / "g.db")
+    first = site.run_job(source)
+    site.write_files(change)
+    second = site.run_job(source, job_number=2)
+    assert [(attempt.exit_code, attempt.discard_reasons) for attempt in (first, second)] == [(0, [])] * 2
+    assert list_conflicts(first.record, second.record) == []
+    assert site.list_stale_names(first) == site.list_stale_names(second) == []
+    assert site.run_job(source, job_number=3).record.facts == second.record.facts
+
+
+@pytest.mark.parametrize("identifier", ["launcher", "indirect", "thread", "execution-from-thread"])
+def test_tracing_without_a_filter_finds_the_same_facts(site, identifier):
+    source, files, _ = CHANGES[identifier]
+    site.write_files(files)
+    site.run_job(source)  # Writes the bytecode.
+    assert site.run_job(source, uses_filter=False).record.facts == site.run_job(source).record.facts
+
+
+def test_missing_parent_of_an_output_is_a_fact(site):
+    attempt = site.run_job("echo 1 > $ROOT/qa/a || echo skipped")
+    (site.root / "qa").mkdir()
+    assert site.list_stale_names(attempt) == [f"{site.root}/qa"]
+
+
+def test_shadow_that_is_removed_during_the_attempt_discards_it(site):
+    site.write_files({"a": "1", "bin/cat": SHELL + "echo 2"})
+    attempt = site.run_job(f"cat $ROOT/a; {PAUSE}", lambda _: site.write_files({"bin/cat": None}))
+    assert attempt.discard_reasons == [f"{site.root}/bin/cat"]
+
+
+def test_overwrite_and_restore_with_equal_times_between_attempts_is_a_conflict(site):
+    site.write_files({"a": "1"})
+    first = site.run_job("cat $ROOT/a")
+    site.overwrite_with_equal_times("a", "2")
+    second = site.run_job("cat $ROOT/a")
+    site.overwrite_with_equal_times("a", "1")
+    assert list_conflicts(first.record, second.record) == [f"{site.root}/a"]
+    assert (site.list_stale_names(first), site.list_stale_names(second)) == ([], [f"{site.root}/a"])
+
+
+def test_overwrite_and_restore_of_an_open_file_discards_the_attempt(site):
+    site.write_files({"a": "1"})
+    attempt = site.run_job(
+        f"exec 3< $ROOT/a; {PAUSE}; cat <&3",
+        lambda _: [site.overwrite_with_equal_times("a", text) for text in "21"],
+    )
+    assert attempt.discard_reasons == [f"{site.root}/a"]
+
+
+def test_file_that_the_job_reads_and_writes_is_opaque_and_discards_nothing(site):
+    site.write_files({"counter": "1"})
+    attempt = site.run_job("cat $ROOT/counter; echo 1 >> $ROOT/counter; cat $ROOT/counter")
+    assert attempt.discard_reasons == []
+    assert attempt.record.list_opaque_facts() == [(f"{site.root}/counter", "the job read and wrote it")]
+
+
+def test_variables_decide_reuse_and_stay_secret(site):
+    site.variables |= {"BLINDING_SECRET": "preliminary", "DB_PASSWORD": "a", "REMOVED": "1"}
+    attempt = site.run_job("echo $BLINDING_SECRET")
+    assert "preliminary" not in str(attempt.record.facts)
+    site.variables |= {"BLINDING_SECRET": "definitive", "DB_PASSWORD": "b", "SLURM_JOB_ID": "7", "NEW": ""}
+    del site.variables["REMOVED"]
+    assert site.list_stale_names(attempt) == [
+        "env.BLINDING_SECRET",
+        "env.DB_PASSWORD",
+        "env.NEW",
+        "env.REMOVED",
+    ]
+    assert list_conflicts(attempt.record, site.run_job("echo $BLINDING_SECRET").record) == []
+    site.unchecked = ("env.DB_*", "env.NEW", "env.REMOVED")
+    assert site.list_stale_names(attempt) == ["env.BLINDING_SECRET"]
+
+
+@pytest.mark.parametrize(
+    ("source", "variable", "file_name", "text", "role"),
+    [
+        ("fit", "PATH", "fit", SHELL + "echo ", "program fit"),
+        ("py:import survey.fit", "PYTHONPATH", "survey/fit.py", "x = ", "module survey/fit.py"),
+        ("cat $LIBRARIES/libfit.so.1", "LIBRARIES", "libfit.so.1", "", "library libfit.so.1"),
+    ],
+)
+def test_one_name_with_two_contents_conflicts_whatever_its_paths(
+    site, source, variable, file_name, text, role
+):
+    attempts = []
+    for directory, version in (("a", 1), ("b", 1), ("c", 2)):
+        site.write_files(
+            {f"{directory}/{file_name}": f"{text}{version}", f"{directory}/survey/__init__.py": ""}
+        )
+        site.variables[variable] = f"{site.root}/{directory}" + ":/usr/bin:/bin" * (variable == "PATH")
+        attempts.append(site.run_job(source))
+    assert list_conflicts(attempts[0].record, attempts[1].record) == []
+    assert list_conflicts(attempts[0].record, attempts[2].record) == [role]
+
+
+def test_job_may_run_two_programs_of_one_name(site):
+    site.write_files({"a/fit": SHELL + "echo 1", "b/fit": SHELL + "echo 2"})
+    source = "$ROOT/a/fit; [ $1 = 1 ] || $ROOT/b/fit"
+    assert list_conflicts(*(site.run_job(source, job_number=number).record for number in (1, 2))) == []
+
+
+def test_different_jobs_that_saw_different_states_conflict(site):
+    site.write_files({"flats/g": "1", "current": "->flats"})
+    listing, linked = (site.run_job(source).record for source in ("ls $ROOT/flats", "cat $ROOT/current/g"))
+    site.write_files({"flats/g": "2", "flats/r": "1"})
+    probe = site.run_job("cat $ROOT/flats/r").record
+    assert f"{site.root}/flats/r" in set(list_conflicts(listing, probe)) & set(list_conflicts(probe, listing))
+    assert f"{site.root}/flats/g" in list_conflicts(linked, site.run_job("cat $ROOT/flats/g").record)
+
+
+@pytest.mark.parametrize("uses_cache_prefix", [False, True])
+def test_stale_bytecode_is_recorded(site, uses_cache_prefix):
+    cache_directory = site.root / ("cache" if uses_cache_prefix else "lib/__pycache__")
+    if uses_cache_prefix:
+        site.variables["PYTHONPYCACHEPREFIX"] = str(cache_directory)
+    site.write_files({"lib/fit.py": "print(1)"})
+    first = site.run_job("py:import fit")
+    assert site.list_stale_names(first) == []
+    site.overwrite_with_equal_times("lib/fit.py", "print(2)")
+    second = site.run_job("py:import fit")
+    assert second.output == "1\n"
+    shutil.rmtree(cache_directory)
+    assert site.list_stale_names(first) and site.list_stale_names(second)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "socket.create_connection(address)",
+        "socket.socket(type=socket.SOCK_DGRAM).sendto(b'1', address)",
+        "socket.socket(type=socket.SOCK_DGRAM).sendmsg([b'1'], [], 0, address)",
+    ],
+)
+def test_network_service_prevents_reuse(site, statement):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        attempt = site.run_job(f"py:import socket; address = ('127.0.0.1', {port}); {statement}")
+    assert site.list_stale_names(attempt) == [f"network.127.0.0.1:{port}"]
+    site.unchecked = (f"network.*:{port}",)
+    assert site.list_stale_names(attempt) == []
+
+
+def test_connection_from_outside_prevents_reuse(site):
+    source = (
+        "py:import socket; server = socket.create_server(('127.0.0.1', 0))\n"
+        "Path('port').write_text(str(server.getsockname()[1])); os.rename('port', 'paused'); server.accept()"
+    )
+    attempt = site.run_job(source, lambda port: socket.create_connection(("127.0.0.1", int(port))).close())
+    assert [name.partition(":")[0] for name in site.list_stale_names(attempt)] == ["network.0.0.0.0"]
+
+
+def test_shared_fifo_prevents_reuse(site):
+    os.mkfifo(site.root / "queue")
+    assert site.list_stale_names(site.run_job("exec 3<> $ROOT/queue")) == [f"{site.root}/queue"]
+
+
+def test_container_needs_a_declared_environment_and_its_mounted_files_still_count(site):
+    prefix = "unshare --user --map-root-user --mount"
+    if subprocess.run([*prefix.split(), "true"], capture_output=True).returncode:
+        pytest.skip("user namespaces are unavailable")
+    site.write_files({"a": "1", "image/tool": "1"})
+    source = f"{prefix} sh -c 'mount --bind $ROOT/image $ROOT/lib; cat $ROOT/lib/tool $ROOT/a'"
+    assert any(name.startswith("system call") for name in site.list_stale_names(site.run_job(source)))
+    site.environment = "sha256:1"
+    attempt = site.run_job(source)
+    assert (attempt.output, attempt.discard_reasons, site.list_stale_names(attempt)) == ("11", [], [])
+    site.write_files({"a": "2"})
+    assert site.list_stale_names(attempt) == [f"{site.root}/a"]
+
+
+def test_declared_environment_stands_only_for_system_directories(site):
+    site.write_files({"a": "1"})
+    site.environment = "sha256:1"
+    attempt = site.run_job("cat $ROOT/a")
+    assert set(attempt.record.list_files()) == {"{pipeline}/stage.sh", f"{site.root}/a"}
+    for site.environment in ("sha256:2", None):
+        assert site.list_stale_names(attempt) == ["environment"]
+
+
+def test_removing_an_entry_of_unchecked_inputs_prevents_reuse(site):
+    site.write_files({"archive/a": "1", "raw": "->archive"})
+    site.unchecked = (f"{site.root}/raw",)
+    attempt = site.run_job("cat $ROOT/raw/a; cd $ROOT/raw; cat a")
+    site.write_files({"archive/a": "2"})
+    assert site.list_stale_names(attempt) == []
+    site.unchecked = ()
+    assert site.list_stale_names(attempt) == [f"{site.root}/raw"]
+
+
+def test_jobs_with_their_own_external_inputs_share_a_record(site):
+    site.write_files({"archive/night1/a": "1", "archive/night2/a": "2", "raw": "->archive"})
+    source = (
+        "cat $ROOT/raw/night$1/a; cat $(realpath $ROOT/raw/night$1/a); ln -s $ROOT/raw/night$1/a .; cat a"
+    )
+    first, second = (
+        site.run_job(source, job_number=number, input_paths=[f"{site.root}/raw/night{number}/a"])
+        for number in (1, 2)
+    )
+    assert (second.output, second.record.facts) == ("222", first.record.facts)
+
+
+def test_first_use_of_astropy_configuration_gives_no_other_record(site):
+    site.variables["HOME"] = str(site.root / "home")
+    (site.root / "home").mkdir()
+    source = "[ -d ~/.astropy/config ] || mkdir -p ~/.astropy/config; cat ~/.astropy/config/astropy.cfg; true"
+    attempt = site.run_job(source)
+    site.variables["HOME"] = str(site.root / "other")
+    (site.root / "other").mkdir()
+    assert site.list_stale_names(attempt) == []
+    site.write_files({"other/.astropy/config/astropy.cfg": ""})
+    assert site.list_stale_names(attempt) == ["{home}/.astropy/config/astropy.cfg"]
+
+
+def test_moved_pipeline_directory_is_reused(site):
+    site.write_files({"pipeline/fit.py": "print(1)"})
+    attempt = site.run_job("py:import fit")
+    site.pipeline_directory = site.pipeline_directory.rename(site.root / "moved")
+    assert site.list_stale_names(attempt) == []
+
+
+def test_too_many_facts_are_opaque_but_keep_the_own_files(site, monkeypatch):
+    for module in (collection, records):
+        monkeypatch.setattr(module, "MAX_FACT_COUNT", 100)
+    site.write_files({"pipeline/a": "1"})
+    attempt = site.run_job("for i in {1..200}; do [ -e $ROOT/$i ]; done; cat $ROOT/pipeline/a")
+    assert "external_inputs" in dict(attempt.record.list_opaque_facts())["record limit"]
+    assert "{pipeline}/a" in attempt.record.list_files()
+    assert len(attempt.observation.facts) < 150
+
+
+@pytest.mark.xfail(strict=True, reason="a hard link sets the ctime, like an overwrite that was reverted")
+def test_hard_link_by_another_job_discards_nothing(site):
+    site.write_files({"a": "1"})
+    attempt = site.run_job(f"cat $ROOT/a; {PAUSE}", lambda _: os.link(site.root / "a", site.root / "b"))
+    assert not attempt.discard_reasons
+
+
+@pytest.mark.xfail(strict=True, reason="concurrent readers share and write the -shm file")
+def test_concurrent_reader_of_a_wal_database_is_no_conflict(site):
+    create_wal_database(site.root / "g.db")
+    source = IRRELEVANT_CHANGES["database-in-wal-mode"][0]
+    first = site.run_job(source)
+    (connection := sqlite3.connect(site.root / "g.db")).execute("select * from g").fetchall()
+    second = site.run_job(source)
+    connection.close()
+    assert not second.discard_reasons and not list_conflicts(first.record, second.record)
