@@ -28,6 +28,7 @@ from skyledger.specs.pipeline import (
     LOG_OUTPUT,
     REFERENCE_COLUMN,
     SYNTHETIC_MODULE,
+    UNOBSERVED_ENVIRONMENT,
     UNRECORDED_ENVIRONMENT,
     ExternalInputSpec,
     PipelineSpec,
@@ -36,7 +37,9 @@ from skyledger.specs.pipeline import (
 from skyledger.specs.reuse import STAGE_NAMES, StageName
 
 Environment = Annotated[str, Meta(min_length=1, max_length=1024)]
-EnvironmentDigest = Annotated[str, Meta(pattern=f"^([0-9a-f]{{12,64}}|{UNRECORDED_ENVIRONMENT})$")]
+EnvironmentDigest = Annotated[
+    str, Meta(pattern=f"^([0-9a-f]{{12,64}}|{UNRECORDED_ENVIRONMENT}|{UNOBSERVED_ENVIRONMENT})$")
+]
 VariableNames = Annotated[tuple[Annotated[str, Meta(pattern="^[^=*\\s]+$")], ...], Meta(max_length=1024)]
 
 _UNCHECKED_INPUT = re.compile(

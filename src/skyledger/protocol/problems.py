@@ -36,6 +36,7 @@ class ProblemKind(enum.StrEnum):
     OVERLOAD = enum.auto()
     PAUSED_SITE = enum.auto()
     REPAIR = enum.auto()
+    REUSE = enum.auto()
     REVOCATIONS = enum.auto()
     SEAL = enum.auto()
     SILENT_NODE = enum.auto()
@@ -62,6 +63,7 @@ _SEVERITIES = {
     ProblemKind.SILENT_NODE: Severity.WARNING,
     ProblemKind.SILENT_SITE: Severity.WARNING,
     ProblemKind.REPAIR: Severity.INFO,
+    ProblemKind.REUSE: Severity.INFO,
 }
 
 

@@ -3,6 +3,7 @@
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
 from skyledger.protocol.files import ExternalFile, FileRef, Message, Seal
+from skyledger.protocol.software import DigestKey, SoftwareUse
 from skyledger.protocol.work import Completion
 from skyledger.specs.reuse import RerunRule
 
@@ -22,8 +23,9 @@ class MatchRequest(Message, frozen=True):
     jobs: bytes  # A serialized `BitMap` of those that are neither done nor excluded.
     sources: list[MatchSource]  # Nearest first.
     versions: list[tuple[str, str]]  # The campaigns and pipeline versions with an equal fingerprint.
-    environments: list[str]  # The acceptable environment digests, or prefixes of them.
+    environments: tuple[str, ...]  # `reuse_environments`, which decides for results without a record.
     skips_unreachable: bool  # Treat a file that is on no reachable store as absent, instead of failing.
+    confirmed_records: list[DigestKey] = []  # Of the results whose facts still hold (R18).
 
 
 RecordedFiles = dict[int, dict[str, ExternalFile]]  # By job and name: what a source's result has read.
@@ -42,6 +44,10 @@ class SourceBlock(Message, frozen=True):
 
 
 MATCH_BLOCK = Method("reuse.match_block", MatchRequest, list[Completion], (Role.REGISTRY,))
+# Each use has `reused_from`, and a serialized `BitMap` of the jobs that depend on it. Nearest first.
+LIST_SOURCE_USES = Method(
+    "reuse.list_source_uses", MatchRequest, list[tuple[SoftwareUse, bytes]], (Role.REGISTRY,)
+)
 LIST_RECORDED_FILES = Method(
     "reuse.list_recorded_files", MatchRequest, RecordedFiles, (Role.WORKER,), is_cancellable=True
 )

@@ -13,7 +13,9 @@ from skyledger.specs.reuse import Origin, ReuseSpec, StageName
 # The `environment_digest` of the synthetic pipeline's results, which have no record.
 SYNTHETIC_DIGEST = hashlib.sha256(SYNTHETIC_MODULE.encode()).hexdigest()
 MAX_CHECKED_RECORDS = 256  # In one `RecordCheck`.
+REUSE_QUERY_TIMEOUT_S = 120.0  # For workers to hash their files before a dry run.
 
+DigestKey = tuple[str, str, str]
 UseKey = tuple[str, str, str, str, str]
 
 
@@ -31,6 +33,11 @@ class SoftwareUse(Message, frozen=True):
     @property
     def key(self) -> UseKey:
         return self.site, self.stage, self.reused_from or "", self.version, self.digest
+
+    @property
+    def digest_key(self) -> DigestKey:
+        """Identifies a source's results to a successor, whichever site has them."""
+        return self.reused_from or "", self.version, self.digest
 
     @property
     def is_label(self) -> bool:
@@ -150,7 +157,7 @@ class RecordCheckState(Message, frozen=True):
 
 
 class ReuseQuery(Message, frozen=True):
-    """Asks a site which results a campaign would reuse, before it is submitted."""
+    """Asks which of its sources' results a campaign may reuse at a site."""
 
     pipeline: PipelineSpec
     reuse: ReuseSpec

@@ -16,7 +16,7 @@ from skyledger.protocol.resources import (
     NO_RESOURCES,
     Resources,
 )
-from skyledger.protocol.software import RecordDetail, SoftwareUse
+from skyledger.protocol.software import RecordCheck, RecordCheckState, RecordDetail, SoftwareUse
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stored import AddedIn
 
@@ -133,6 +133,7 @@ class PollRequest(Message, frozen=True):
     environments: tuple[str, ...] = ()  # The environment digest of each stage of `pipeline_version`.
     file_check: FileCheckState | None = None  # The latest check that the worker has received.
     excluded_probe_ids: tuple[int, ...] = ()  # The latest probe leases whose job raised `ExcludeJob`.
+    record_check: RecordCheckState | None = None  # The latest check that the worker has received.
 
     @property
     def has_events(self) -> bool:
@@ -164,6 +165,7 @@ class PollReply(Message, frozen=True):
     pipeline: PipelineSpec | None = None  # The current version, unless the request named it.
     recalled_lease_ids: tuple[int, ...] = ()  # The worker returns the unstarted jobs of these leases.
     file_check: FileCheck | None = None
+    record_check: RecordCheck | None = None
 
 
 class FrontEndReply(Message, frozen=True):

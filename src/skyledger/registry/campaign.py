@@ -46,6 +46,7 @@ class SiteCampaignState(StoredArray):
     # The blocks with a `BlockMatched` entry for their current epoch.
     matched_blocks: Annotated[BitMap, AddedIn(2)] = msgspec.field(default_factory=BitMap)
     software: Annotated[SoftwareState, AddedIn(5)] = msgspec.field(default_factory=SoftwareState)
+    reuse_obstacles: Annotated[dict[str, str], AddedIn(5)] = {}  # By stage: the first of a `BlockMatched`.
 
 
 class SiteCampaign:
@@ -296,9 +297,11 @@ class SiteCampaign:
         if pause not in (pauses := self.state.site_pauses):
             self.state.site_pauses = [*pauses, pause][-MAX_SITE_PAUSES:]
 
-    def record_match(self, block: int, epoch: int) -> None:
+    def record_match(self, block: int, epoch: int, obstacle: str = "") -> None:
         if self.is_assigned(block, epoch):
             self.state.matched_blocks.add(block)
+            if obstacle:
+                self.state.reuse_obstacles.setdefault(self.get_stage_name(block), obstacle)
 
     def record_seal(self, seal: Seal) -> None:
         block = seal.manifest.block

@@ -25,6 +25,7 @@ class BlockMatched(Message, frozen=True, tag="matched"):
     campaign: str
     block: int
     epoch: int
+    obstacle: Annotated[str, AddedIn(5)] = ""  # A fact that no longer holds, and makes some of its jobs run.
 
 
 class PlanHeld(Message, frozen=True, tag="plan"):

@@ -23,6 +23,7 @@ from skyledger.protocol.reuse import (
     SourceBlock,
     SourceQuery,
 )
+from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.work import Completion
 from skyledger.reuse import rows
 from skyledger.reuse.packs import PackAdopter, ensure_replicas
@@ -45,7 +46,8 @@ class BlockMatcher:
             jobs = jobs & BitMap.deserialize(source.confirmed_jobs)
         async with aclosing(self._iterate_candidates(source, matcher, jobs)) as candidates:
             async for block, source_rows, pairs in candidates:
-                adopter = PackAdopter(self._stores, self._request, block, source_rows)
+                stage = matcher.expander.plan.graph.get_stage_name(self._request.block)
+                adopter = PackAdopter(self._stores, self._request, stage, block, source_rows)
                 for completion in await adopter.adopt_rows(pairs):
                     self.completions.append(completion)
                     self.unmatched_jobs -= BitMap.deserialize(completion.jobs)
@@ -58,10 +60,31 @@ class BlockMatcher:
                 records.update(zip(pairs.jobs.tolist(), files, strict=True))
         return records
 
+    async def list_uses(self, source: MatchSource, matcher: PlanMatcher) -> list[tuple[SoftwareUse, bytes]]:
+        """Return each use that decides a job's reuse, with those jobs. Its record is at this site."""
+        listed, stage = [], matcher.expander.plan.graph.get_stage_name(self._request.block)
+        async with aclosing(self._iterate_results(source, matcher, self.unmatched_jobs)) as results:
+            async for _, _, source_rows, pairs in results:
+                uses, indexes = rows.group_by_use(source_rows, pairs, self._stores.site, stage)
+                for index, use in enumerate(uses):
+                    listed.append((use, BitMap(pairs.jobs[indexes == index].tolist()).serialize()))
+        return listed
+
     async def _iterate_candidates(
         self, source: MatchSource, matcher: PlanMatcher, jobs: BitMap
     ) -> AsyncGenerator[tuple[SourceBlock, SourceRows, JobPairs], None]:
         """Yield each of the source's blocks with the results that are reusable if their packs are present."""
+        async with aclosing(self._iterate_results(source, matcher, jobs)) as results:
+            async for index, block, source_rows, pairs in results:
+                pairs = rows.select_confirmed_pairs(source_rows, pairs, self._request)
+                if len(pairs.jobs) and matcher.expander.plan.graph.is_patch_block(self._request.block):
+                    pairs = await self._compare_inputs(matcher, index, source_rows, pairs)
+                yield block, source_rows, pairs
+
+    async def _iterate_results(
+        self, source: MatchSource, matcher: PlanMatcher, jobs: BitMap
+    ) -> AsyncGenerator[tuple[int, SourceBlock, SourceRows, JobPairs], None]:
+        """Yield each of the source's blocks, with its index and the results that have equal fingerprints."""
         request = self._request
         pairs_by_block = await asyncio.to_thread(self._pair_jobs, matcher, jobs) if jobs else {}
         for index, block in (await self._read_blocks(source.plan.campaign, list(pairs_by_block))).items():
@@ -69,16 +92,19 @@ class BlockMatcher:
             if not (block.is_held and (await ensure_replicas(self._stores, request, [manifest])).all()):
                 continue
             source_rows = await asyncio.to_thread(read_source_rows, await self._stores.read_file(manifest))
+            if (
+                source_rows.records
+                and not (await ensure_replicas(self._stores, request, source_rows.records)).all()
+            ):
+                continue
             pairs = pairs_by_block[index]
             pairs = pairs.select_pairs(
-                rows.select_valid_rows(source_rows, request.versions, request.environments)[pairs.other_jobs]
+                rows.select_candidate_rows(source_rows, request.versions)[pairs.other_jobs]
             )
             pairs = await asyncio.to_thread(
                 rows.apply_rerun_rules, matcher.expander, request.block, source_rows, pairs, source.rerun
             )
-            if len(pairs.jobs) and matcher.expander.plan.graph.is_patch_block(request.block):
-                pairs = await self._compare_inputs(matcher, index, source_rows, pairs)
-            yield block, source_rows, pairs
+            yield index, block, source_rows, pairs
 
     def _pair_jobs(self, matcher: PlanMatcher, candidates: BitMap) -> dict[int, JobPairs]:
         block, jobs = self._request.block, np.array(candidates.to_array(), np.int64)

@@ -19,6 +19,7 @@ from skyledger.protocol.files import FileKind, FileRef, hash_manifests
 from skyledger.protocol.reuse import MatchRequest, SourceBlock
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion, PackCopy, ReusedRows
+from skyledger.reuse.rows import group_by_use
 from skyledger.store.client import StoreClient
 
 
@@ -36,10 +37,11 @@ class PackAdopter:
     """Arrays by pack have one more item than the source has packs, which `NO_PACK` selects."""
 
     def __init__(
-        self, stores: StoreClient, request: MatchRequest, block: SourceBlock, source: SourceRows
+        self, stores: StoreClient, request: MatchRequest, stage: str, block: SourceBlock, source: SourceRows
     ) -> None:
         self._stores = stores
         self._request = request
+        self._stage = stage
         self._block = block
         self._source = source
         # By pack column and job.
@@ -115,6 +117,11 @@ class PackAdopter:
             schema_ids = sort_unique(ids).tolist()
         elif not pa.types.is_integer(table["exposure_id"].type):
             string_ids = [""]  # Gives the placeholder rows the source's column type.
+        uses = (
+            group_by_use(self._source, pairs, self._stores.site, self._stage)[0]
+            if self._source.records
+            else []
+        )
         return Completion(
             campaign=request.plan.campaign,
             block=request.block,
@@ -126,6 +133,7 @@ class PackAdopter:
             rows=encode_rows(Rows("", "", string_ids, {}, memoryview(b""))),
             catalog_schema_ids=tuple(schema_ids),
             reused=ReusedRows(manifest, pairs.other_jobs.astype("<u4").tobytes(), copies),
+            software=tuple(use for use in uses if use.record),
         )
 
 

@@ -5,14 +5,17 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
-from skyledger.formats.columns import convert_to_numpy, decode_optional_strings, decode_strings, get_null_mask
+from skyledger.formats.columns import convert_to_numpy, decode_strings, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE, Digests, compute_input_digests, hash_input_keys
 from skyledger.formats.reused_rows import SourceRows, decode_origins, factorize_versions
-from skyledger.plan.arrays import BoolArray
+from skyledger.formats.software import factorize_uses
+from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
-from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT
+from skyledger.protocol.reuse import MatchRequest
+from skyledger.protocol.software import SoftwareUse
 from skyledger.specs.reuse import RerunRule
 
 DigestTables = Mapping[int, pa.Table]  # By image block: the `NAME_sha256` columns of the patch inputs.
@@ -25,19 +28,34 @@ class PatchFingerprints(NamedTuple):
     contents: Digests  # The manifest's `input_digest`.
 
 
-def select_valid_rows(
-    source: SourceRows, versions: Collection[tuple[str, str]], environments: Collection[str]
-) -> BoolArray:
-    """Return which jobs succeeded under one of `versions`, in one of `environments`."""
+def select_candidate_rows(source: SourceRows, versions: Collection[tuple[str, str]]) -> BoolArray:
+    """Return which jobs succeeded under one of `versions`."""
     pairs, codes = factorize_versions(source.table)
     is_allowed = np.array([(campaign or source.campaign, version) in versions for campaign, version in pairs])
-    digests, digest_codes = decode_optional_strings(source.table, "environment_digest")
-    is_current = np.array(
-        [item.startswith(tuple(environments)) for item in (*digests, UNRECORDED_ENVIRONMENT)]
-    )
-    return np.asarray(
-        is_allowed[codes] & is_current[digest_codes] & get_null_mask(source.table["exclusion_reason"])
-    )
+    return np.asarray(is_allowed[codes] & get_null_mask(source.table["exclusion_reason"]))
+
+
+def group_by_use(
+    source: SourceRows, pairs: JobPairs, site: str, stage: str
+) -> tuple[list[SoftwareUse], IntArray]:
+    """Return the uses that `pairs` would have in a successor's block at `site`, and each pair's index."""
+    uses, indexes = factorize_uses(source.table, source.records, site, stage)
+    present, inverse = np.unique(indexes[pairs.other_jobs], return_inverse=True)
+    selected = (uses[index] for index in present.tolist())
+    return [replace(use, reused_from=use.reused_from or source.campaign) for use in selected], inverse
+
+
+def select_confirmed_pairs(source: SourceRows, pairs: JobPairs, request: MatchRequest) -> JobPairs:
+    """R18: return the pairs whose software is known to be current, or is accepted by the operator."""
+    uses, indexes = group_by_use(source, pairs, "", "")
+    confirmed = set(request.confirmed_records)
+    is_valid = [
+        use.digest_key in confirmed
+        if use.record
+        else not use.is_label or use.is_accepted_by(request.environments)
+        for use in uses
+    ]
+    return pairs.select_pairs(np.array(is_valid, np.bool_)[indexes])
 
 
 def apply_rerun_rules(

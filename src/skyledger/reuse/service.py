@@ -10,7 +10,14 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.matching import PlanMatcher
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.reuse import LIST_RECORDED_FILES, MATCH_BLOCK, MatchRequest, RecordedFiles
+from skyledger.protocol.reuse import (
+    LIST_RECORDED_FILES,
+    LIST_SOURCE_USES,
+    MATCH_BLOCK,
+    MatchRequest,
+    RecordedFiles,
+)
+from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.work import Completion
 from skyledger.reuse.block import BlockMatcher
 from skyledger.store.client import StoreClient
@@ -34,6 +41,7 @@ class ReuseService:
 
     def register_handlers(self, network: Network) -> None:
         network.register_handler(MATCH_BLOCK, self._match_block)
+        network.register_handler(LIST_SOURCE_USES, self._list_source_uses)
         network.register_handler(LIST_RECORDED_FILES, self._list_recorded_files)
 
     async def _match_block(self, _caller: Identity, request: MatchRequest) -> list[Completion]:
@@ -43,6 +51,15 @@ class ReuseService:
                 if block.unmatched_jobs:
                     await block.match_source(source, await self._load_matcher(request.plan, source.plan))
             return block.completions
+
+    async def _list_source_uses(
+        self, _caller: Identity, request: MatchRequest
+    ) -> list[tuple[SoftwareUse, bytes]]:
+        async with self._slots:
+            block, uses = BlockMatcher(self._stores, self._leader, request), []
+            for source in request.sources:
+                uses += await block.list_uses(source, await self._load_matcher(request.plan, source.plan))
+            return uses
 
     async def _list_recorded_files(self, _caller: Identity, request: MatchRequest) -> RecordedFiles:
         (source,) = request.sources

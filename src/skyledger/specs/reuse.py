@@ -77,6 +77,22 @@ class ReuseSpec(StoredMap, frozen=True):
     def list_own_rules(self) -> tuple[RerunRule, ...]:
         return self.sources[0].rerun if self.rerun is None else self.rerun
 
+    def get_origin(self, campaign: str, version: str) -> Origin:
+        return next(
+            item for item in self.origins if (item.campaign, item.pipeline.version) == (campaign, version)
+        )
+
+    def list_equivalent_pipelines(
+        self, pipeline: PipelineSpec, origin: Origin, stage: StageName
+    ) -> list[PipelineSpec]:
+        """A result of `origin` must agree with the files of one of these: `pipeline`, and those it waives.
+
+        Successors may repeat a label for other code, so it names that of the nearest ancestor.
+        """
+        nearest = {item.pipeline.version: item.pipeline for item in reversed(self.origins)}
+        labels = self.reuse_versions.get(stage, ()) if stage in origin.waived_stages else ()
+        return [pipeline, *(nearest[label] for label in labels)]
+
     def list_reusable_versions(self, pipeline: PipelineSpec, stage: StageName) -> list[tuple[str, str]]:
         """Return the campaign and version of each origin whose results `pipeline` would reproduce."""
         return [
@@ -93,9 +109,18 @@ class ReuseSpec(StoredMap, frozen=True):
         """
         is_strict, version = pipeline.code_digest_version >= 3, origin.pipeline.version
         settings, earlier = (_encode_settings(item, stage, is_strict) for item in (pipeline, origin.pipeline))
-        if pipeline.stages[stage].reuse_environments:  # Each row's digest still decides (R18.1).
-            del settings["environment"]
+        spec, earlier_spec = pipeline.stages[stage], origin.pipeline.stages[stage]
+        if spec.reuse_environments or (origin.pipeline.has_records and not spec.is_synthetic):
+            del settings["environment"]  # Each row's digest decides (R18).
         differences = [name for name in settings if settings[name] != earlier[name]]
+        # A job may have seen another's state. Results of isolated jobs remain valid when the key is added.
+        if pipeline.has_records and earlier_spec.shares_module_state > spec.shares_module_state:
+            differences.append("shares_module_state")
+        if origin.pipeline.has_records:  # Its records omit the files that these columns locate.
+            removed = sorted(set(earlier_spec.unchecked_inputs) - set(spec.unchecked_inputs))
+            differences += [
+                f"unchecked_inputs, which had {name}" for name in removed if name.startswith("row.")
+            ]
         if is_strict and version not in (pipeline.version, *self.reuse_versions.get(stage, ())):
             differences.append("version")  # R18.2
         return differences + _list_code_differences(pipeline, origin, stage)
@@ -111,11 +136,20 @@ def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageN
         return differences
     if not (stage in origin.waived_stages or has_same_code(pipeline, earlier, stage)):
         differences.append("code")
-    if _is_split(earlier) and pipeline.stages[stage].files_digest != earlier.stages[stage].files_digest:
+    spec, earlier_spec = pipeline.stages[stage], earlier.stages[stage]
+    # Earlier builds added the scripts that they found to `files`, so those digests cannot be compared.
+    waives_scripts = pipeline.has_records > earlier.has_records and stage in origin.waived_stages
+    has_added_files = {*earlier.files, *earlier_spec.files} > {*pipeline.files, *spec.files}
+    if (
+        _is_split(earlier)
+        and spec.files_digest != earlier_spec.files_digest
+        and not (waives_scripts and has_added_files)
+    ):
         differences.append("files")
-    spec = pipeline.stages[stage]
-    changed_scripts = spec.reachable_scripts.items() ^ earlier.stages[stage].reachable_scripts.items()
-    if names := [name for name, _ in changed_scripts if not spec.is_unchecked_script(name)]:
+    changed_scripts = spec.reachable_scripts.items() ^ earlier_spec.reachable_scripts.items()
+    if not waives_scripts and (
+        names := [name for name, _ in changed_scripts if not spec.is_unchecked_script(name)]
+    ):
         differences.append(f"script {min(names)}")
     return differences
 

@@ -12,7 +12,8 @@ from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, 
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import BUILD_RELEASE, BuildRequest
-from skyledger.protocol.reuse import MATCH_BLOCK, MatchRequest
+from skyledger.protocol.reuse import LIST_SOURCE_USES, MATCH_BLOCK, MatchRequest
+from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, SealRequest
 from skyledger.protocol.store import (
     CACHE_DOCUMENT,
@@ -269,6 +270,11 @@ class StoreClient:
         """Have a store find the block's reusable results. One store expands all blocks of `shard`."""
         key = get_block_key(request.plan.campaign, shard)
         return await self._call_first_store(key, MATCH_BLOCK, request, BUILD_TIMEOUT_S, FIRST_BULK_LANE)
+
+    async def list_source_uses(self, request: MatchRequest, shard: int) -> list[tuple[SoftwareUse, bytes]]:
+        """Have the store of `match_block` list the software of the results that it may reuse."""
+        key = get_block_key(request.plan.campaign, shard)
+        return await self._call_first_store(key, LIST_SOURCE_USES, request, BUILD_TIMEOUT_S, FIRST_BULK_LANE)
 
     async def build_release(self, request: BuildRequest) -> PublishReply:
         """Have a store that holds the plan build the release's documents and root digest."""

@@ -30,6 +30,7 @@ from skyledger.worker.faults import LocalFaults
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
 from skyledger.worker.processes.runner import AttemptRunner
+from skyledger.worker.record_checks import RecordChecker
 from skyledger.worker.row_replication import RowReplicator
 from skyledger.worker.versions import VersionTracker
 
@@ -112,6 +113,7 @@ class _Worker:
         self._plan_file: FileRef | None = None
         self._campaign_task: asyncio.Task[None] | None = None
         self._runner: CampaignRunner | None = None  # Set once the plan is loaded.
+        self._record_checker = RecordChecker(context, tasks)
         self._is_draining = False
 
     async def run(self, drain: asyncio.Event) -> None:
@@ -127,10 +129,13 @@ class _Worker:
         while self._runner is not None and self._runner.has_leases and get_time() < self._deadline:
             await asyncio.sleep(DRAIN_CHECK_INTERVAL_S)
         polling_task.cancel()
+        self._record_checker.cancel_check()
         await self._context.poller.leave_site(self._build_poll())
         self._switch_campaign(None, None)
 
     def _apply_reply(self, reply: PollReply) -> None:
+        if reply.record_check:
+            self._record_checker.start_check(reply.record_check)
         if reply.pipeline or not reply.plan:
             self._announced = (
                 hash_pipeline(reply.plan, reply.pipeline) if reply.plan and reply.pipeline else None
@@ -157,6 +162,7 @@ class _Worker:
             machine=self._machine,
             remaining_s=max(0.0, self._deadline - get_time()) if self._deadline < math.inf else None,
             is_draining=self._is_draining,
+            record_check=self._record_checker.state,
         )
         return self._runner.build_poll(request) if self._runner else request
 

@@ -15,12 +15,14 @@ from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.reuse import MatchRequest, MatchSource, SourceBlock, SourceQuery
+from skyledger.protocol.software import ReuseQuery
 from skyledger.protocol.work import Completion, CompletionStatus
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHeld
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.file_checks import FileCheckDispatcher
+from skyledger.registry.leader.record_checks import RecordVerifier
 from skyledger.specs.pipeline import SOFTWARE_DIGEST_LENGTH, UNRECORDED_ENVIRONMENT
 from skyledger.specs.reuse import STAGE_NAMES, StageName
 from skyledger.system.backoff import Backoff
@@ -49,6 +51,7 @@ class Reuser:
         self._context = context
         self._dispatcher = dispatcher
         self._file_checks = FileCheckDispatcher(dispatcher, context.term)
+        self.verifier = RecordVerifier(context, dispatcher)
         self._loading_deadline: float | None = None  # Set while a worker has the current pipeline version.
         self._has_started_matches = False
         self._departure_times: dict[int, float] = {}  # By worker count: when it last fell to that value.
@@ -61,7 +64,11 @@ class Reuser:
         # By campaign: the schema of its first reused leaf, which it inherits (R17.5).
         self.reused_schemas: dict[str, CatalogSchema] = {}
         self._changed: EventSource[()] = EventSource()
-        context.problem_sources += [self._find_problems, self._find_mixed_environments]
+        context.problem_sources += [
+            self._find_problems,
+            self._find_mixed_environments,
+            self._describe_obstacles,
+        ]
 
     def start(self) -> None:
         context = self._context
@@ -179,9 +186,10 @@ class Reuser:
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures
         try:
-            if request.sources and request.versions and request.environments:
-                await self._commit_results(campaign, request)
-            await context.commit_entry(BlockMatched(campaign.name, block, request.epoch))
+            obstacle = (
+                await self._commit_results(campaign, request) if request.sources and request.versions else ""
+            )
+            await context.commit_entry(BlockMatched(campaign.name, block, request.epoch, obstacle))
             failures.pop(block, None)
         except RpcError as error:
             log_failed_step(error)
@@ -195,9 +203,13 @@ class Reuser:
             self._running.discard((campaign.name, block, request.epoch))
             self._changed.emit()
 
-    async def _commit_results(self, campaign: SiteCampaign, request: MatchRequest) -> None:
+    async def _commit_results(self, campaign: SiteCampaign, request: MatchRequest) -> str:
+        """Return a fact that makes some of the block's jobs run, or ""."""
         shard = min(campaign.graph.readers[request.block], default=request.block)
         stage = campaign.ledger.pipeline.stages[campaign.graph.get_stage_name(request.block)]
+        obstacles: list[tuple[str, BitMap]] = []
+        if not stage.is_synthetic:
+            request, obstacles = await self._confirm_records(campaign, request, shard)
         if stage.external_inputs:
             request = await self._file_checks.confirm_files(request, len(stage.external_inputs))
         jobs = campaign.remove_excluded_jobs(request.block, BitMap.deserialize(request.jobs))
@@ -207,6 +219,29 @@ class Reuser:
                 result = await self._context.commit_entry(self._declare_schema(campaign, completion))
                 if result and result.status == CompletionStatus.EXCLUDED:
                     raise RpcError(ErrorCode.REVOKED, "an operator excluded one of its jobs during the match")
+        jobs = campaign.select_needed_jobs(request.block, request.epoch, jobs)
+        return next((obstacle for obstacle, stale_jobs in obstacles if jobs.intersect(stale_jobs)), "")
+
+    async def _confirm_records(
+        self, campaign: SiteCampaign, request: MatchRequest, shard: int
+    ) -> tuple[MatchRequest, list[tuple[str, BitMap]]]:
+        """Return `request` with its `confirmed_records`, and each other record's obstacle with its jobs."""
+        ledger = campaign.ledger
+        assert ledger.spec.reuse is not None
+        pipeline, digest = ledger.pipeline, ledger.pipeline_digest
+        candidates = await self._context.stores.list_source_uses(request, shard)
+        uses = [use for use, _ in candidates]
+        query = ReuseQuery(pipeline, ledger.spec.reuse, campaign.get_stage_name(request.block), uses)
+        verdicts = await self.verifier.find_obstacles(query, digest)
+        if digest != ledger.pipeline_digest:
+            raise RpcError(ErrorCode.REVOKED, "the pipeline was updated during the match")
+        confirmed, obstacles = [], []
+        for (use, jobs), obstacle in zip(candidates, verdicts, strict=True):
+            if obstacle:
+                obstacles.append((obstacle, BitMap.deserialize(jobs)))
+            else:
+                confirmed.append(use.digest_key)
+        return replace(request, confirmed_records=confirmed), obstacles
 
     def _build_request(self, campaign: SiteCampaign, block: int) -> MatchRequest:
         ledger, stage = campaign.ledger, campaign.graph.get_stage_name(block)
@@ -228,7 +263,7 @@ class Reuser:
             jobs=serialize_jobs(jobs),
             sources=sources,
             versions=ledger.spec.reuse.list_reusable_versions(ledger.pipeline, stage),
-            environments=self._list_reusable_digests(campaign, stage),
+            environments=tuple(self._list_reusable_digests(campaign, stage)),
             skips_unreachable=failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s),
         )
 
@@ -254,6 +289,16 @@ class Reuser:
                     f"{campaign.site}'s workers have {len(digests)} environments for the {stage} stage, such "
                     f"as {first} and {second}, so it reuses only results that reuse_environments accepts",
                     "compare the workers' logs; unless this is intended, stop or upgrade the outdated ones",
+                )
+
+    def _describe_obstacles(self) -> Iterator[Problem]:
+        if (campaign := self._context.machine.latest_campaign) and not campaign.ledger.is_closed:
+            for stage, obstacle in campaign.state.reuse_obstacles.items():
+                yield Problem(
+                    ProblemKind.REUSE,
+                    f"{campaign.site} runs {stage} jobs again, because {obstacle}",
+                    "none if that change is intended; otherwise revert it, list it in unchecked_inputs, "
+                    "or accept the environment in reuse_environments, and submit a successor",
                 )
 
     def _find_problems(self) -> Iterator[Problem]:

@@ -256,18 +256,21 @@ class DispatchMachine:
         return reply.leases
 
     def _build_reply(self, worker: WorkerState, request: PollRequest, now: float) -> PollReply | None:
+        record_check = self.leases.evidence.get_unsent_record_check(request)
         if (scheduler := self.scheduler) is None:
-            return PollReply(request.sequence, None, [], []) if request.announced else None
+            has_news = request.announced or record_check
+            return PollReply(request.sequence, None, [], [], record_check=record_check) if has_news else None
         ledger, leases = scheduler.campaign.ledger, []
         pipeline = None if request.announced == ledger.pipeline_digest else ledger.pipeline
         if request.campaign != ledger.name:
-            return PollReply(request.sequence, ledger.spec.plan, [], [], pipeline) if pipeline else None
+            reply = PollReply(request.sequence, ledger.spec.plan, [], [], pipeline, record_check=record_check)
+            return reply if pipeline or record_check else None
         if self._allows_leases() and not request.backlog:
             leases = scheduler.grant_leases(worker, now)
         cancelled_ids = scheduler.cancel_leases(worker, now)
         recalled_ids = scheduler.list_recalled_leases(worker, now)
         check = self.leases.evidence.get_unsent_check(request)
-        if leases or cancelled_ids or pipeline or recalled_ids or check:
+        if leases or cancelled_ids or pipeline or recalled_ids or check or record_check:
             return PollReply(
                 request.sequence,
                 ledger.spec.plan,
@@ -276,6 +279,7 @@ class DispatchMachine:
                 pipeline,
                 recalled_ids,
                 file_check=check,
+                record_check=record_check,
             )
         if not worker.is_idle and not self._can_lease(worker.resources.can_hold):
             worker.is_idle = True
