@@ -5,10 +5,11 @@ import logging
 import os
 
 from skyledger.net.rpc import RpcError
+from skyledger.pipeline.loader import build_stage_context
 from skyledger.protocol.software import CheckedRecord, RecordCheck, RecordCheckState
-from skyledger.software.context import OWN_LABELS, Context, build_roots
+from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher
-from skyledger.software.records import Record
+from skyledger.software.records import Record, is_own_name
 from skyledger.software.reuse import find_stale_facts
 from skyledger.software.selection import select_facts
 from skyledger.system.backoff import Backoff
@@ -20,12 +21,6 @@ logger = logging.getLogger(__name__)
 
 READ_RETRY_DELAYS_S = (0.5, 8.0)
 MAX_FACT_LENGTH = 500
-
-
-def build_stage_context(spec, stage_name, directory, variables, key) -> Context:  # type: ignore[no-untyped-def]
-    return Context(
-        build_roots(directory, variables), variables, key, spec.stages[stage_name].unchecked_inputs
-    )
 
 
 class RecordChecker:
@@ -85,6 +80,6 @@ def _find_stale_fact(item: CheckedRecord, contents: bytes, context: Context, has
         Record.decode(contents), own_files=item.checks_own_files, environment=item.checks_environment
     )
     for fact in find_stale_facts(record, context, hasher):
-        if item.checks_environment or fact.name.startswith(OWN_LABELS):  # Every variable would be new.
+        if item.checks_environment or is_own_name(fact.name):  # Every variable would be new.
             return str(fact)
     return ""
