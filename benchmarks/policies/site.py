@@ -157,8 +157,7 @@ class Site:
                 can_work=self.slots.slot_count > 0,
                 is_known=True,
                 has_runnable_jobs=scheduler.queue.has_jobs,
-                image_seconds=scheduler.durations.image_seconds,
-                patch_seconds=scheduler.durations.patch_seconds,
+                job_seconds=scheduler.estimate_slot_seconds(),
                 speed_factor=scheduler.throughput.speed_factor,
             ),
             inbound_links={

@@ -2,6 +2,7 @@ import pytest
 
 from skyledger.ledger.results import ResultTotals
 from tests.ledger.fixtures import I0, P0, build_seal
+from tests.stages import IMAGE_STAGE, PATCH_STAGE
 
 
 @pytest.mark.parametrize(
@@ -27,9 +28,9 @@ def test_catalog_problem(kept_count, dropped_count, emptied_patch_count, is_fina
 
 def test_only_a_version_1_patch_block_makes_dropped_rows_unknown():
     totals = ResultTotals()
-    totals.add_seal(build_seal(I0), is_patch_block=False)
+    totals.add_seal(build_seal(I0), IMAGE_STAGE)
     assert totals.dropped_row_count == 0
-    totals.add_seal(build_seal(P0), is_patch_block=True)
+    totals.add_seal(build_seal(P0), PATCH_STAGE)
     assert totals.dropped_row_count is None
 
 

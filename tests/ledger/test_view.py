@@ -85,7 +85,7 @@ def test_fence_preview_counts_the_done_jobs_that_are_not_accepted():
         version=(1, 1),
         campaign=CAMPAIGN,
         done_blocks=((I0, 1, 100), (I1, 1, 60)),
-        capacity=Capacity(image_seconds=120.0),
+        capacity=Capacity(job_seconds={"image": 120.0}),
     )
     cost = estimate_fence_cost(ledger.campaign, report, build_status(ledger, age_s=9.0).sites)
     assert cost == FenceCost(4, 128, 60, 2.0, unrunnable_job_count=0, report_age_s=9.0)

@@ -29,7 +29,7 @@ def build_balancer(
                 can_work=count > 0,
                 has_runnable_jobs=has_runnable_jobs,
                 awaits_space=awaits_space,
-                image_seconds=1.0,
+                job_seconds={"image": 1.0},
                 speed_factor=0.5 if name == slow_site else 1.0,
             ),
         )
@@ -39,7 +39,7 @@ def build_balancer(
 
 
 def list_shards(moves, owner):
-    return sorted(move.block for move in moves if move.owner == owner and GRAPH.is_patch_block(move.block))
+    return sorted(move.block for move in moves if move.owner == owner and GRAPH.is_shard(move.block))
 
 
 def test_first_split_is_contiguous_and_follows_the_shares():

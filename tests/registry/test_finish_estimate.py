@@ -14,7 +14,7 @@ from tests.ledger.fixtures import LYRA, SITES, LedgerHarness
 
 SITE_SLOT_COUNT = 30
 DURATIONS_S = {"image": 60, "patch": 300}
-CAPACITY = Capacity(slot_count=SITE_SLOT_COUNT, can_work=True, image_seconds=60, patch_seconds=300)
+CAPACITY = Capacity(slot_count=SITE_SLOT_COUNT, can_work=True, job_seconds={"image": 60, "patch": 300})
 
 
 def build_running_status():
@@ -67,8 +67,8 @@ def test_estimate_is_absent_once_no_job_ends():
 @pytest.mark.parametrize(
     ("capacity", "problems"),
     [
-        (Capacity(slot_count=1, can_work=True, image_seconds=60), []),
-        (Capacity(image_seconds=60, patch_seconds=300), []),
+        (Capacity(slot_count=1, can_work=True, job_seconds={"image": 60}), []),
+        (Capacity(job_seconds={"image": 60, "patch": 300}), []),
         (CAPACITY, [Problem(ProblemKind.FAILED_JOBS, "a job failed", "retry it", is_blocking=True)]),
     ],
     ids=["unseen stage", "no slots", "blocking problem"],

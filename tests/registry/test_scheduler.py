@@ -121,7 +121,7 @@ def test_entries_between_the_steps_of_a_rebuild_take_effect(step_count, monkeypa
     site.seal_block(BORDER)
     site.apply_entry(PendingReassignment(site.campaign.name, [site.campaign.describe_move(I1, LYRA)]))
     assert [lease.block for lease in site.poll_work("a", 1000)] == [P0]
-    assert (site.scheduler.queue.image_job_count, site.scheduler.queue.patch_job_count) == (0, 0)
+    assert site.scheduler.queue.job_counts == {"image": 0, "patch": 0}
 
 
 def test_queue_position_counts_open_and_unopened_blocks():

@@ -23,23 +23,26 @@ from skyledger.protocol.work import hash_pipeline
 
 @dataclass(slots=True)
 class SiteTotals:
-    image_job_count: int = 0
-    patch_job_count: int = 0
-    accepted_image_job_count: int = 0
-    accepted_patch_job_count: int = 0
-    excluded_job_counts: list[int] = field(default_factory=lambda: [0, 0])  # Accepted image and patch jobs.
+    """Each count is by stage."""
+
+    job_counts: Counter[str] = field(default_factory=Counter)
+    accepted_job_counts: Counter[str] = field(default_factory=Counter)
+    excluded_job_counts: Counter[str] = field(default_factory=Counter)  # Among the accepted jobs.
 
     @property
     def job_count(self) -> int:
-        return self.image_job_count + self.patch_job_count
+        return self.job_counts.total()
 
     @property
     def accepted_job_count(self) -> int:
-        return self.accepted_image_job_count + self.accepted_patch_job_count
+        return self.accepted_job_counts.total()
 
     @property
     def unaccepted_job_count(self) -> int:
         return self.job_count - self.accepted_job_count
+
+    def count_unaccepted_jobs(self, stage_name: str) -> int:
+        return self.job_counts[stage_name] - self.accepted_job_counts[stage_name]
 
 
 class Campaign:
@@ -193,7 +196,7 @@ class Campaign:
             self.accepted_blocks.add(record.block)
         for site in record.holders:
             self.held_blocks[site].add(record.block)
-        if self.graph.is_patch_block(record.block):
+        if self.graph.is_shard(record.block):
             self._shards[record.owner].add(record.block)
         for key in record.seal.reused_blocks if record.seal else ():
             self.reusing_blocks[key].add(record.block)
@@ -281,16 +284,10 @@ class Campaign:
                 self._excluded_blocks.add(job_set.block)
 
     def _add_to_totals(self, record: BlockRecord, sign: int) -> None:
-        totals = self.totals[record.owner]
+        totals, stage = self.totals[record.owner], self.graph.get_stage(record.block)
         job_count = sign * self.graph.job_counts[record.block]
-        accepted_job_count = job_count if record.seal else 0
-        if self.graph.is_patch_block(record.block):
-            totals.patch_job_count += job_count
-            totals.accepted_patch_job_count += accepted_job_count
-        else:
-            totals.image_job_count += job_count
-            totals.accepted_image_job_count += accepted_job_count
+        totals.job_counts[stage.name] += job_count
         if record.seal:
-            is_patch_block = self.graph.is_patch_block(record.block)
-            totals.excluded_job_counts[is_patch_block] += sign * record.seal.excluded_job_count
-            self.results.add_seal(record.seal, is_patch_block=is_patch_block, sign=sign)
+            totals.accepted_job_counts[stage.name] += job_count
+            totals.excluded_job_counts[stage.name] += sign * record.seal.excluded_job_count
+            self.results.add_seal(record.seal, stage, sign)

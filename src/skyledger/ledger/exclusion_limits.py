@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator
 from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import SiteReport
-from skyledger.specs.reuse import STAGE_NAMES
 
 MAX_SITE_FAILURE_FRACTION = 0.5
 TOLERATED_SITE_FAILURES = 1000  # The count allows a few whole exposures to fail.
@@ -25,9 +24,9 @@ def find_excess_failures(campaign: Campaign, reports: Iterable[SiteReport]) -> d
     reports = list(reports)
     for report in reports:
         totals = campaign.totals[report.site]
-        done_counts.update(image=totals.accepted_image_job_count, patch=totals.accepted_patch_job_count)
+        done_counts.update(totals.accepted_job_counts)
         done_counts += _sum_by_stage(campaign, report, report.done_blocks)
-        excluded_counts.update(dict(zip(STAGE_NAMES, totals.excluded_job_counts, strict=True)))
+        excluded_counts.update(totals.excluded_job_counts)
         excluded_counts += _sum_by_stage(campaign, report, report.excluded_blocks)
     problems = {}
     for report in reports:
@@ -51,10 +50,9 @@ def find_release_problems(campaign: Campaign) -> Iterator[Problem]:
         return
     if problem := campaign.find_catalog_problem():
         yield problem
-    job_counts = campaign.graph.image_job_count, campaign.graph.patch_job_count
-    for index, stage in enumerate(STAGE_NAMES):
-        count = sum(totals.excluded_job_counts[index] for totals in campaign.totals.values())
-        if cause := _describe_excess(campaign, stage, count, job_counts[index]):
+    for stage, job_count in campaign.graph.stage_job_counts.items():
+        count = sum(totals.excluded_job_counts[stage] for totals in campaign.totals.values())
+        if cause := _describe_excess(campaign, stage, count, job_count):
             remedy = f"correct the cause and run `skyledger submit --supersede`, or {RAISE_LIMIT_REMEDY}"
             yield Problem(ProblemKind.EXCLUSION_LIMIT, cause, remedy, is_blocking=True)
 
@@ -86,7 +84,7 @@ def _describe_failing_site(
 
 def _describe_excess(campaign: Campaign, stage: str, excluded_count: int, job_count: int) -> str | None:
     limit = campaign.max_excluded_fraction
-    stage_job_count = campaign.graph.image_job_count if stage == "image" else campaign.graph.patch_job_count
+    stage_job_count = campaign.graph.stage_job_counts[stage]
     tolerated_count = min(campaign.spec.policy.tolerated_exclusion_count, stage_job_count // 2)
     if excluded_count <= tolerated_count or excluded_count / job_count <= limit:
         return None

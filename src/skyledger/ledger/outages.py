@@ -89,8 +89,7 @@ def estimate_fence_cost(campaign: Campaign, report: SiteReport, sites: Sites) ->
     revoked = set(movable).union(*(graph.readers[block] for block in movable))  # R7
     lost = [(block, count) for block, count in campaign.iterate_done_blocks(report) if block in revoked]
     slot_seconds = sum(
-        count * ((capacity.patch_seconds if graph.is_patch_block(block) else capacity.image_seconds) or 0.0)
-        for block, count in lost
+        count * capacity.job_seconds.get(graph.get_stage_name(block), 0.0) for block, count in lost
     )
     # A new leader has no report of a silent site unless the third site's leader relays one.
     is_known = report.version != (0, 0) or not revoked

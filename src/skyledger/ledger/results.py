@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from skyledger.protocol.files import Seal
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.specs.stages import Stage
 
 # A correct job drops the rows that its images have in adjacent patches, which may be all of its rows, but
 # those patches keep them. These thresholds are far beyond that (journal/dropped-rows.md).
@@ -27,14 +28,14 @@ class ResultTotals:
     def dropped_row_count(self) -> int | None:
         return None if self.uncounted_block_count else self.known_dropped_row_count
 
-    def add_seal(self, seal: Seal, *, is_patch_block: bool, sign: int = 1) -> None:
+    def add_seal(self, seal: Seal, stage: Stage, sign: int = 1) -> None:
         self.output_row_count += sign * seal.output_row_count
         self.catalog_row_count += sign * seal.catalog_row_count
         self.excluded_job_count += sign * seal.excluded_job_count
         self.reused_job_count += sign * seal.reused_job_count
         self.known_dropped_row_count += sign * seal.dropped_rows.row_count
         self.emptied_patch_count += sign * seal.dropped_rows.emptied_patch_count
-        self.uncounted_block_count += sign * (is_patch_block and not seal.dropped_rows.is_complete)
+        self.uncounted_block_count += sign * (stage.has_catalog and not seal.dropped_rows.is_complete)
 
     def find_catalog_problem(self, *, is_final: bool, allow_distant_rows: bool = False) -> Problem | None:
         """Detect wrong positions. The problem blocks the release if the final catalog has lost every row."""
@@ -65,7 +66,7 @@ class VersionTotal:
 
 
 def count_results_by_version(records: CampaignRecords) -> list[VersionTotal]:
-    """Count the accepted jobs, with those of the image stage first."""
+    """Count the accepted jobs, with those of the first stage first."""
     graph, pipelines = records.spec.graph, records.list_pipelines()
     counts: Counter[tuple[str, str | None, str | None]] = Counter()
     for record in reversed(records.blocks):

@@ -120,15 +120,14 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
 
 def _count_remaining_jobs(campaign: Campaign, done_counts: Mapping[str, Mapping[int, int]]) -> dict[str, int]:
     """`done_counts` is by site and block."""
-    counts, shard_count = {"image": 0, "patch": 0}, campaign.graph.shard_count
+    counts = dict.fromkeys(campaign.graph.stage_blocks, 0)
     if campaign.is_abandoned:
         return counts
     for site, blocks in done_counts.items():
-        totals = campaign.totals[site]
-        patch_count = sum(count for block, count in blocks.items() if block < shard_count)
-        image_count = sum(blocks.values()) - patch_count
-        counts["image"] += totals.image_job_count - totals.accepted_image_job_count - image_count
-        counts["patch"] += totals.patch_job_count - totals.accepted_patch_job_count - patch_count
+        for stage in counts:
+            counts[stage] += campaign.totals[site].count_unaccepted_jobs(stage)
+        for block, done_count in blocks.items():
+            counts[campaign.graph.get_stage_name(block)] -= done_count
     return counts
 
 

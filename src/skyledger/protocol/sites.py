@@ -21,8 +21,8 @@ class Capacity(Message, frozen=True):
     can_work: bool = False  # The site has slots, and enough writable stores that reach another site.
     is_known: bool = False  # False while a new leader waits for its workers.
     has_runnable_jobs: bool = False
-    image_seconds: float | None = None  # Mean slot-seconds per job, once observed.
-    patch_seconds: float | None = None
+    # By stage: the mean slot-seconds per job, once observed.
+    job_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     speed_factor: float = 1.0  # The measured rate over the rate that the slots and these durations predict.
     is_paused: bool = False  # By its own operator. It cannot work, but keeps what it has started.
     has_silent_workers: bool = False  # `slot_count` omits many slots that timed out recently and may return.

@@ -1,5 +1,6 @@
 """One site's part of one campaign."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -21,7 +22,6 @@ from skyledger.registry.failures import FailureTable
 from skyledger.registry.progress import BlockProgress, RowsLocation
 from skyledger.registry.schemas import ProvisionalSchemas
 from skyledger.registry.software import SoftwareState, SoftwareTable
-from skyledger.specs.reuse import STAGE_NAMES
 from skyledger.specs.stored import AddedIn, StoredArray
 
 MAX_SITE_PAUSES = 1000
@@ -38,7 +38,7 @@ class SiteCampaignState(StoredArray):
     frozen_view: ViewFrozen | None = None
     # `failures` covers only the blocks in `progress`.
     failures: FailureTable = msgspec.field(default_factory=FailureTable)
-    # Slot-seconds per job in the latest completion of the image stage, and of the patch stage.
+    # Slot-seconds per job in the latest completion, by `Stage.index`.
     job_seconds: list[float | None] = msgspec.field(default_factory=lambda: [None, None])
     site_pauses: list[SitePause] = []  # The latest, for the audit log.
     schemas: ProvisionalSchemas = msgspec.field(default_factory=ProvisionalSchemas)
@@ -62,15 +62,15 @@ class SiteCampaign:
         self.software = SoftwareTable(state.software)
         # The seals in `progress`. New ones are appended.
         self.seals = {block: item.seal for block, item in self.progress.items() if item.seal}
-        self.sealed_job_counts = [0, 0]  # Of the image stage, and of the patch stage.
+        self.sealed_job_counts = Counter[str]()  # By stage.
         for block in self.seals:
             self._add_sealed_jobs(block, 1)
         self._undeclared_blocks = BitMap(state.receipts)  # A superset, which each listing prunes.
         reuse, pipeline = ledger.spec.reuse, ledger.spec.pipeline
-        # By stage: whether an ancestor ran it with the submitted fingerprint.
-        self._is_reusable = [
-            bool(reuse and reuse.list_reusable_versions(pipeline, stage)) for stage in STAGE_NAMES
-        ]
+        # The stages that an ancestor ran with the submitted fingerprint.
+        self._reusable_stages = {
+            stage for stage in pipeline.stages if reuse and reuse.list_reusable_versions(pipeline, stage)
+        }
 
     def get_block_state(self, block: int) -> BlockState:
         """The state is derived from the ledger's record and the site's progress, so no format stores it."""
@@ -94,7 +94,7 @@ class SiteCampaign:
 
     def awaits_reuse(self, block: int) -> bool:
         """Return whether a store must match an assigned block with the sources before its jobs may run."""
-        return self._is_reusable[self.graph.is_patch_block(block)] and block not in self.state.matched_blocks
+        return self.get_stage_name(block) in self._reusable_stages and block not in self.state.matched_blocks
 
     def can_match(self, block: int) -> bool:
         return self.awaits_reuse(block) and self.is_assigned(block) and self.get_inputs(block) is not None
@@ -184,7 +184,7 @@ class SiteCampaign:
         """Return whether `block` will be sealed or accepted without any further job."""
         if (state := self.get_block_state(block)) is not BlockState.SEALED:
             return state is BlockState.DONE
-        return self.graph.is_patch_block(block) or bool(self.list_reader_sites(block))
+        return self.graph.is_shard(block) or bool(self.list_reader_sites(block))
 
     def find_sealed_schema(self) -> CatalogSchema | None:
         """Return the provisional schema of a sealed block, on which all its leaves therefore agree."""
@@ -219,7 +219,7 @@ class SiteCampaign:
 
     def exceeds_unaccepted_limit(self) -> bool:
         """Count only sealed blocks, because a checkpoint can always bring their number down."""
-        return sum(self.sealed_job_counts) > self.policy.max_unaccepted_jobs
+        return self.sealed_job_counts.total() > self.policy.max_unaccepted_jobs
 
     def count_sealed_jobs(self, block: int) -> int:
         """Omit reused jobs: a successor seals them all at once, and they add no rows to the log."""
@@ -227,7 +227,7 @@ class SiteCampaign:
         return self.graph.job_counts[block] - seal.reused_job_count if seal else 0
 
     def _add_sealed_jobs(self, block: int, sign: int) -> None:
-        self.sealed_job_counts[self.graph.is_patch_block(block)] += sign * self.count_sealed_jobs(block)
+        self.sealed_job_counts[self.get_stage_name(block)] += sign * self.count_sealed_jobs(block)
 
     def describe_move(self, block: int, owner: str) -> Move:
         return Move(block, self.ledger.records[block].epoch, owner)
@@ -256,7 +256,7 @@ class SiteCampaign:
             progress.software_indexes.update(map(self.software.add_use, completion.software))
         useful_seconds = progress.slot_seconds - previous_seconds
         if useful_seconds > 0 and (job_count := len(progress.done) - previous_count):
-            self.state.job_seconds[self.graph.is_patch_block(block)] = useful_seconds / job_count
+            self.state.job_seconds[self.graph.get_stage(block).index] = useful_seconds / job_count
         usage.useful += useful_seconds
         usage.speculative += max(0.0, completion.slot_seconds - useful_seconds)
         return CompletionResult(

@@ -132,7 +132,7 @@ class CheckpointPlanner:
         images = (
             block
             for block, item in receipts.items()
-            if not graph.is_patch_block(block)
+            if not graph.is_shard(block)
             and (item.has_inputs or not self.campaign.ledger.list_unaccepted_readers(block))
         )
         inputs = (block for shard in self._target for block in graph.inputs[shard])
@@ -217,7 +217,7 @@ class CheckpointPlanner:
     def _list_sealed_shards(self) -> list[int]:
         """Omit those that wait for a stuck block, unless all do."""
         graph, stuck_blocks = self.campaign.graph, self._stuck_blocks & self._seals.keys()
-        shards = list(filter(graph.is_patch_block, self._seals))
+        shards = list(filter(graph.is_shard, self._seals))
         waiting_shards = stuck_blocks.union(*map(graph.readers.__getitem__, stuck_blocks))
         return [shard for shard in shards if shard not in waiting_shards] or shards
 
@@ -238,7 +238,7 @@ class CheckpointPlanner:
         unsealed = itertools.filterfalse(self._seals.__contains__, blocks)
         shards = itertools.chain(
             sorted(sealed_shards, key=lambda shard: ranks.get(shard, len(ranks))),
-            filter(campaign.is_assigned, filter(campaign.graph.is_patch_block, unsealed)),
+            filter(campaign.is_assigned, filter(campaign.graph.is_shard, unsealed)),
         )
         offered_blocks = {offer.seal.manifest.block for offer in self._handoffs if offer.with_inputs}
         offered_blocks.update(block for block, receipt in self._receipts.items() if receipt.has_inputs)

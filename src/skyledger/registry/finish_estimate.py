@@ -119,9 +119,7 @@ def _compute_tail(job_counts: Mapping[str, int], durations_s: Mapping[str, float
 def _average_duration(capacities: list[Capacity], stage: str) -> float:
     """Return the slot-seconds per job over the sites that have finished one; 0 if none has."""
     observations = [
-        (item.slot_count, seconds)
-        for item in capacities
-        if (seconds := item.patch_seconds if stage == "patch" else item.image_seconds)
+        (item.slot_count, seconds) for item in capacities if (seconds := item.job_seconds.get(stage))
     ]
     jobs_per_s = sum(slot_count / seconds for slot_count, seconds in observations)
     return sum(slot_count for slot_count, _ in observations) / jobs_per_s if observations else 0.0

@@ -20,7 +20,7 @@ def validate_submission(request: SubmitRequest) -> None:
         spec.plan.campaign == spec.name
         and 0 < graph.shard_count < graph.block_count == len(graph.readers) == len(request.owners)
         and min(graph.job_counts) > 0
-        and all(bool(readers) != graph.is_patch_block(block) for block, readers in enumerate(graph.readers))
+        and all(bool(readers) != graph.is_shard(block) for block, readers in enumerate(graph.readers))
         and all(0 <= reader < graph.shard_count for readers in graph.readers for reader in readers)
     )
     if not is_consistent:

@@ -60,7 +60,7 @@ def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary
     job_counts = [0, 0]  # By `is_patch_block`.
     for block, seal, _ in list_accepted_blocks(records):
         job_counts[plan.graph.is_patch_block(block)] += plan.graph.job_counts[block]
-        results.add_seal(seal, is_patch_block=plan.graph.is_patch_block(block))
+        results.add_seal(seal, plan.graph.get_stage(block))
     return layout.ReleaseSummary(
         format=layout.choose_format(release.version, release.documents),
         campaign=records.spec.name,

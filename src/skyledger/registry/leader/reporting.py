@@ -172,7 +172,7 @@ class Reporter:
         if scheduler is None or lease is None or self._dispatcher.leases.workers[lease.worker].late_since:
             return None
         pipeline, estimate = scheduler.campaign.ledger.pipeline, scheduler.estimate_duration(lease.block)
-        stage = pipeline.patch if scheduler.campaign.graph.is_patch_block(lease.block) else pipeline.image
+        stage = pipeline.stages[scheduler.campaign.get_stage_name(lease.block)]
         return RunningLease(
             worker=lease.worker,
             block=lease.block,
@@ -197,8 +197,7 @@ class Reporter:
             can_work=has_stores and leases.slot_count > 0 and not self._context.machine.is_paused,
             is_known=self._dispatcher.knows_all_leases,
             has_runnable_jobs=scheduler is None or scheduler.queue.has_jobs,
-            image_seconds=scheduler.estimate_slot_seconds("image") if scheduler else None,
-            patch_seconds=scheduler.estimate_slot_seconds("patch") if scheduler else None,
+            job_seconds=scheduler.estimate_slot_seconds() if scheduler else {},
             speed_factor=scheduler.throughput.speed_factor if scheduler else 1.0,
             is_paused=self._context.machine.is_paused,
             has_silent_workers=self._dispatcher.has_silent_workers,

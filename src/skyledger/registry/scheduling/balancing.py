@@ -28,7 +28,7 @@ IMBALANCE_PENALTY = 0.2  # The images on a link that are as costly as one job ab
 
 @dataclass(frozen=True, slots=True)
 class Backlog:
-    """Work is measured in image jobs."""
+    """Work is measured in jobs of the first stage."""
 
     work: float
     work_per_s: float
@@ -47,12 +47,14 @@ class Balancer:
         self._ledger = campaign.ledger
         self._reports = reports
         capacities = [reports[campaign.site].capacity, *(report.capacity for report in reports.values())]
-        # A site that has timed no image job is assumed to be as fast per slot as the first one that has.
-        self._reference = next((item for item in capacities if item.image_seconds), capacities[0])
-        image_s = self._reference.image_seconds or 1.0
-        self._patch_work = (
-            next((item.patch_seconds for item in capacities if item.patch_seconds), image_s) / image_s
-        )
+        unit = self._unit_stage = self._graph.stages[0].name
+        # A site that has timed no such job is assumed to be as fast per slot as the first one that has.
+        self._reference = next((item for item in capacities if unit in item.job_seconds), capacities[0])
+        unit_s = self._reference.job_seconds.get(unit, 1.0)
+        self._job_work = {  # By stage.
+            stage: next(filter(None, (item.job_seconds.get(stage) for item in capacities)), unit_s) / unit_s
+            for stage in self._graph.stage_blocks
+        }
         self._backlogs = {site: self._estimate_backlog(report) for site, report in reports.items()}
 
     def plan_takeover(self, owner: str) -> list[Move]:
@@ -73,7 +75,7 @@ class Balancer:
         total_work = first.work + second.work + self._measure_work(blocks)
         quota = total_work * first.work_per_s / (first.work_per_s + second.work_per_s) - first.work
         near, far = (self._ledger.list_shards(site) for site in recipients)
-        shards = order_by_affinity(self._graph, list(filter(self._graph.is_patch_block, blocks)), near, far)
+        shards = order_by_affinity(self._graph, list(filter(self._graph.is_shard, blocks)), near, far)
         shard_work, splits = self._measure_shard_work(blocks), []
         for order in list_compact_orders(self._graph, shards):
             count = np.abs(np.append(0, shard_work[order].cumsum()) - quota).argmin()
@@ -113,7 +115,7 @@ class Balancer:
         )
         quota -= self._measure_work(taken)
         # The silent site sweeps towards its borders, so the nearest shards are the last in its schedule.
-        shards = list(filter(self._graph.is_patch_block, unaccepted))
+        shards = list(filter(self._graph.is_shard, unaccepted))
         shards = order_by_affinity(self._graph, shards, self._ledger.list_shards(site))
         taken |= self._take_shards(shards, set(blocks), quota)
         return [self._campaign.describe_move(block, site) for block in sorted(taken)]
@@ -201,9 +203,7 @@ class Balancer:
             return restricted_work <= MAX_RESTRICTED_SHARE * self._measure_work(interior)
 
         shards = [
-            shard
-            for shard in schedule
-            if graph.is_patch_block(shard) and shard in owned and is_movable(shard)
+            shard for shard in schedule if graph.is_shard(shard) and shard in owned and is_movable(shard)
         ]
         nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient))
         # A disc around one shard has a shorter border than a strip along the recipient's region.
@@ -228,16 +228,15 @@ class Balancer:
         return sum(self._graph.job_counts[block] * self._get_work_per_job(block) for block in blocks)
 
     def _measure_shard_work(self, blocks: Collection[int]) -> NDArray[np.float64]:
-        """Return the work of each shard's patch jobs, and of its part of the image jobs in `blocks`."""
-        graph, job_counts = self._graph, np.array(self._graph.job_counts, np.float64)
+        """Return the work of each shard's own jobs, and of its part of the inputs in `blocks`."""
+        graph, work = self._graph, np.array(self._graph.job_counts, np.float64)
+        for stage, stage_blocks in graph.stage_blocks.items():
+            work[stage_blocks.start : stage_blocks.stop] *= self._job_work[stage]
         readers, offsets = map(np.asarray, graph.reader_arrays)
         reader_counts = np.diff(offsets, append=len(readers))
         is_included = np.isin(np.arange(graph.shard_count, graph.block_count), list(blocks))
-        parts = np.repeat(is_included * job_counts[graph.shard_count :] / reader_counts, reader_counts)
-        return (
-            np.bincount(readers, parts, graph.shard_count)
-            + self._patch_work * job_counts[: graph.shard_count]
-        )
+        parts = np.repeat(is_included * work[graph.shard_count :] / reader_counts, reader_counts)
+        return np.bincount(readers, parts, graph.shard_count) + work[: graph.shard_count]
 
     def _measure_image_bytes(self) -> float:
         """Return the INPUT bytes per job of an accepted image block, or 0 if there is none."""
@@ -246,18 +245,18 @@ class Balancer:
         return seal.input_bytes / self._graph.job_counts[block] if seal else 0.0
 
     def _get_work_per_job(self, block: int) -> float:
-        return self._patch_work if self._graph.is_patch_block(block) else 1.0
+        return self._job_work[self._graph.get_stage_name(block)]
 
     def _estimate_backlog(self, report: SiteReport) -> Backlog:
         totals, capacity = self._ledger.totals[report.site], report.capacity
-        work = float(totals.image_job_count - totals.accepted_image_job_count)
-        work += (totals.patch_job_count - totals.accepted_patch_job_count) * self._patch_work
+        work = sum(totals.count_unaccepted_jobs(stage) * weight for stage, weight in self._job_work.items())
         for block, job_count in self._ledger.iterate_done_blocks(report):
             work -= job_count * self._get_work_per_job(block)
         if not capacity.can_work:
             return Backlog(work, 0.0)
-        measured = capacity if capacity.image_seconds else self._reference
-        work_per_s = capacity.slot_count * measured.speed_factor / (measured.image_seconds or 1.0)
+        measured = capacity if self._unit_stage in capacity.job_seconds else self._reference
+        unit_s = measured.job_seconds.get(self._unit_stage, 1.0)
+        work_per_s = capacity.slot_count * measured.speed_factor / unit_s
         # The site's running jobs are half finished on average, and it keeps working during a move.
         if capacity.has_runnable_jobs:
             work = max(work - capacity.slot_count / 2 - MOVE_LATENCY_S * work_per_s, work / 2)

@@ -3,6 +3,7 @@
 import functools
 import math
 from collections import deque
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -49,37 +50,37 @@ class DurationModel:
     def __init__(self, graph: BlockGraph) -> None:
         self.graph = graph
         self._get_depth = functools.cache(functools.partial(compute_depth, graph))
-        self._images = _StageDurations()
-        self._patches = _StageDurations()
-        self._shard_totals: dict[int, tuple[float, int]] = {}
+        self._stages = {stage.name: _StageDurations() for stage in graph.stages}
+        self._block_totals: dict[int, tuple[float, int]] = {}  # Only of blocks with inputs.
 
-    @property
-    def image_seconds(self) -> float | None:
-        return self._images.estimate.mean_s if self._images.estimate else None
+    def get_mean_seconds(self, stage_name: str) -> float:
+        """Return 0 until a job of the stage has finished."""
+        estimate = self._stages[stage_name].estimate
+        return estimate.mean_s if estimate else 0.0
 
-    @property
-    def patch_seconds(self) -> float | None:
-        return self._patches.estimate.mean_s if self._patches.estimate else None
+    def sum_seconds(self, job_counts: Mapping[str, float]) -> float:
+        """Return the slot time of these jobs, by stage."""
+        return sum(count * self.get_mean_seconds(stage_name) for stage_name, count in job_counts.items())
 
     def add_sample(self, sample: DurationSample) -> None:
         block, seconds, job_count = sample.block, max(sample.slot_seconds, MIN_DURATION_S), sample.job_count
-        if not self.graph.is_patch_block(block):
-            self._images.add_sample(seconds, 1.0, job_count)
+        stage = self.graph.get_stage(block)
+        if not stage.sources:
+            self._stages[stage.name].add_sample(seconds, 1.0, job_count)
             return
-        self._patches.add_sample(seconds, self._get_depth(block), job_count)
-        total_seconds, total_count = self._shard_totals.get(block, (0.0, 0))
-        self._shard_totals[block] = (total_seconds + seconds * job_count, total_count + job_count)
+        self._stages[stage.name].add_sample(seconds, self._get_depth(block), job_count)
+        total_seconds, total_count = self._block_totals.get(block, (0.0, 0))
+        self._block_totals[block] = (total_seconds + seconds * job_count, total_count + job_count)
 
     def estimate_duration(self, block: int) -> Estimate | None:
         """Return None until a job of the block's stage has finished."""
-        if not self.graph.is_patch_block(block):
-            return self._images.estimate
-        if (stage := self._patches.estimate) is None:
-            return None
-        if block in self._shard_totals:
-            total_seconds, job_count = self._shard_totals[block]
+        durations = self._stages[self.graph.get_stage_name(block)]
+        if (stage := durations.estimate) is None or not self.graph.get_stage(block).sources:
+            return stage
+        if block in self._block_totals:
+            total_seconds, job_count = self._block_totals[block]
             scale = total_seconds / job_count / stage.mean_s
         else:
-            scale = max(1.0, self._get_depth(block) / self._patches.mean_depth)
+            scale = max(1.0, self._get_depth(block) / durations.mean_depth)
         # A shard's first jobs to finish are its fastest, so they never lower the percentile.
         return Estimate(stage.mean_s * scale, stage.p90_s * max(1.0, scale), stage.job_count)

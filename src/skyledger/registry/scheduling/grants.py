@@ -211,7 +211,7 @@ class GrantBuilder:
         if not lease.is_exclusion:
             self.budget.add_jobs(block, resources, len(jobs))
         lease.queue_s, lease.generation = self.budget.estimate_queue_time(resources), generation
-        lease.is_patch, lease.is_probe = self.campaign.graph.is_patch_block(block), is_probe
+        lease.stage_name, lease.is_probe = self.campaign.get_stage_name(block), is_probe
         self.table.add_lease(lease)
         self.queue.remove_jobs(block, jobs)
         self.leases.append(

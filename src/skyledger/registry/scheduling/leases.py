@@ -50,7 +50,7 @@ class ActiveLease(_Untracked):
     may_precede_update: bool = False  # It may run a pipeline version that has been replaced.
     confirmation_jobs: BitMap | None = None  # In a confirmation: the jobs that have not failed yet.
     resources: Resources = NO_RESOURCES  # The resources that each job needs.
-    is_patch: bool = False
+    stage_name: str = ""
     running: BitMap = field(default_factory=BitMap)  # `unfinished`, without the jobs that wait for a slot.
     slot_count: float = 0.0  # The number of slots that `running` occupies.
     last_start_s: float = 0.0  # After `granted_at`, of the youngest running job.
@@ -131,7 +131,7 @@ class LeaseTable:
         self.backlog_slot_counts = Counter[Backlog | None]()  # `slot_count`, by the workers' `backlog`.
         self.worker_sizes = Counter[tuple[int, Resources]]()  # Usable workers, by slot count and resources.
         self.job_count = 0  # The total over all leases.
-        self.unfinished_counts = [0, 0]  # The counts of image jobs and of patch jobs.
+        self.unfinished_counts = Counter[str]()  # By stage.
         self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # The workers that are not late.
         self.evidence = EvidenceTable()
         self.copies: dict[int, ActiveLease] = {}
@@ -275,7 +275,7 @@ class LeaseTable:
 
     def _add_unfinished_jobs(self, lease: ActiveLease, job_count: int) -> None:
         worker, slot_count = self.workers[lease.worker], self.usable_workers.get(lease.worker, 0)
-        self.unfinished_counts[lease.is_patch] += job_count
+        self.unfinished_counts[lease.stage_name] += job_count
         self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
         worker.unfinished_count += job_count
         self.idle_slot_count += max(0, slot_count - worker.unfinished_count)

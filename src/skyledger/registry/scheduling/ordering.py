@@ -26,7 +26,7 @@ def order_blocks(campaign: SiteCampaign) -> Generator[None, None, list[int]]:
     samples = list(map(sample_region, other_regions))
     inputs = graph.inputs  # Computed on first use.
     yield
-    shards = order_for_sweep(graph, list(itertools.takewhile(graph.is_patch_block, assigned)), samples)
+    shards = order_for_sweep(graph, list(itertools.takewhile(graph.is_shard, assigned)), samples)
     yield
     # Finish the shards whose interior has been started, since they can no longer move.
     started = {graph.readers[block][0] for block in campaign.progress if len(graph.readers[block]) == 1}

@@ -67,9 +67,8 @@ class ProbeSelector:
     def _iterate_accepted_jobs(self, stage: str, *, is_local: bool) -> Iterator[tuple[int, BitMap]]:
         """The ledger has only the number of a block's exclusions, so up to half of these jobs may be bad."""
         campaign, ledger = self._campaign, self._campaign.ledger
-        patch_blocks = BitMap(range(campaign.graph.shard_count))
         blocks = ledger.accepted_blocks - ledger.find_unrunnable_blocks(campaign.site)
-        for block in blocks & patch_blocks if stage == "patch" else blocks - patch_blocks:
+        for block in blocks & BitMap(campaign.graph.stage_blocks[stage]):
             record, job_count = ledger.records[block], campaign.graph.job_counts[block]
             if (
                 (record.owner == campaign.site) == is_local

@@ -32,7 +32,7 @@ def accept_any_demand(_demand: Resources) -> bool:
 
 
 class RunQueue:
-    """A block has no state until its turn comes, and a patch block none until its inputs are here.
+    """A block has no state until its turn comes, and a block with inputs none until they are here.
 
     Released jobs keep their block's rank, so retries first serve the blocks that are nearest to sealing.
     """
@@ -42,20 +42,19 @@ class RunQueue:
         self._graph = campaign.graph
         self._leases = leases
         self._throughput = throughput
-        self._job_bytes: dict[int, float] = {}  # Has only the patch blocks that have been runnable.
+        self._job_bytes: dict[int, float] = {}  # Has only the blocks with inputs that have been runnable.
         self.max_job_bytes = 0.0
         self.demands = JobDemands(campaign)
         self.space = SpaceBudget(campaign)
         self._shards: deque[int] = deque()  # By rank. Accepted ones are removed when they come first.
-        self._open_image_job_count = 0  # The part of `image_job_count` in open blocks.
         self.deferred_jobs: dict[int, BitMap] = {}  # By block.
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
         self.unleased: dict[int, BitMap] = {}
         self._is_throttled = False
         self._withheld_blocks: frozenset[int] = frozenset()
-        self.image_job_count = 0  # Unleased, in open and unopened blocks.
-        self.patch_job_count = 0  # Unleased, in open blocks.
+        self.job_counts: dict[str, int] = {}  # By stage: the unleased jobs of open and unopened blocks.
+        self._open_job_counts: dict[str, int] = {}  # The part of `job_counts` in open blocks.
         self._min_demands: dict[int, Resources] = {}  # Among each block's `unleased` jobs.
         self._open: dict[Resources, list[int]] = {}  # The keys of `unleased`, by that demand and then rank.
         self._unopened: deque[int] = deque()
@@ -97,8 +96,9 @@ class RunQueue:
             return None
         campaign, shards, block = self._campaign, self._shards, self._unopened[0]
         job_count = self._graph.job_counts[block] - self._reused_counts.get(block, 0)
-        job_count += self._open_image_job_count + self._leases.job_count
-        if self.space.has_space(job_count, self.patch_job_count) or campaign.list_reader_sites(block):
+        job_counts = self._open_job_counts.copy()
+        job_counts[campaign.get_stage_name(block)] += job_count + self._leases.job_count
+        if self.space.has_space(job_counts) or campaign.list_reader_sites(block):
             return None
         while shards and not campaign.is_assigned(shards[0]):
             shards.popleft()
@@ -141,7 +141,7 @@ class RunQueue:
 
     def is_waiting_for_inputs(self) -> bool:
         """Return whether nothing can start, and a patch block lacks an input."""
-        shards = filter(self._campaign.is_assigned, filter(self._graph.is_patch_block, reversed(self.ranks)))
+        shards = filter(self._campaign.is_assigned, filter(self._graph.is_shard, reversed(self.ranks)))
         return not self.has_jobs and any(self._campaign.get_inputs(shard) is None for shard in shards)
 
     def compute_input_priority(self, block: int) -> float:
@@ -152,7 +152,7 @@ class RunQueue:
     def count_jobs_before(self, block: int, job: int) -> int:
         """Return the number of runnable jobs that will be leased before `job`."""
         if self.is_rebuilding or block not in self.ranks:
-            return self.image_job_count + self.patch_job_count
+            return sum(self.job_counts.values())
         rank, offsets = self.ranks[block], self._unopened_offsets
         first_unopened_rank = self.ranks[self._unopened[0]] if self._unopened else rank
         return (
@@ -188,7 +188,7 @@ class RunQueue:
             return
         if block in campaign.ledger.exclusions:
             self._excludable[block] = None
-        if self._graph.is_patch_block(block) and block not in self._job_bytes:
+        if self._graph.get_stage(block).sources and block not in self._job_bytes:
             seals = (
                 campaign.get_local_seal(item) or campaign.ledger.records[item].seal
                 for item in self._graph.inputs[block]
@@ -213,7 +213,7 @@ class RunQueue:
         self.refresh_block(block)
 
     def add_matched_block(self, block: int) -> None:
-        """An image block with jobs to run waits for its turn, so that backpressure applies to it."""
+        """A block without inputs waits for its turn to run, so that backpressure applies to it."""
         if self.is_rebuilding or block not in self.ranks or not self._is_opened_lazily(block):
             self.refresh_block(block)
         else:
@@ -243,7 +243,8 @@ class RunQueue:
             ):
                 return first
             block = self._unopened.popleft()
-            self.image_job_count -= self._graph.job_counts[block] - self._reused_counts.pop(block, 0)
+            job_count = self._graph.job_counts[block] - self._reused_counts.pop(block, 0)
+            self.job_counts[self._graph.get_stage_name(block)] -= job_count
             self.refresh_block(block)
 
     def set_policy_exclusions(self, exclusions: Exclusions) -> None:
@@ -273,8 +274,9 @@ class RunQueue:
         self.ranks = {block: rank for rank, block in enumerate(blocks)}
         self.unleased, self._open, self._unopened, self._excludable = {}, {}, deque(), {}
         self._min_demands, self._reused_counts = {}, {}
-        self.image_job_count = self._open_image_job_count = self.patch_job_count = 0
-        self._shards = deque(filter(self._graph.is_patch_block, blocks))
+        self.job_counts = dict.fromkeys(self._graph.stage_blocks, 0)
+        self._open_job_counts = self.job_counts.copy()
+        self._shards = deque(filter(self._graph.is_shard, blocks))
         self._unopened_offsets, offset = [], 0
         for rank, block in enumerate(blocks):
             self._unopened_offsets.append(offset)
@@ -288,17 +290,17 @@ class RunQueue:
         self.is_rebuilding = False
 
     def _add_unopened_jobs(self, block: int) -> int:
-        """Return the number of jobs that `block` adds to `image_job_count`."""
+        """Return the number of jobs that `block` adds to `job_counts`."""
         job_count = self._graph.job_counts[block]
         if progress := self._campaign.progress.get(block):
             self._reused_counts[block] = len(progress.done)
             job_count -= len(progress.done)
-        self.image_job_count += job_count
+        self.job_counts[self._graph.get_stage_name(block)] += job_count
         return job_count
 
     def _is_opened_lazily(self, block: int) -> bool:
         campaign = self._campaign
-        if self._graph.is_patch_block(block) or campaign.awaits_reuse(block):
+        if self._graph.get_stage(block).sources or campaign.awaits_reuse(block):
             return False
         if (progress := campaign.progress.get(block)) is None:
             return True
@@ -333,21 +335,21 @@ class RunQueue:
         return bisect.bisect_left(blocks, rank, key=self.ranks.__getitem__)
 
     def _add_job_count(self, block: int, job_count: int) -> None:
-        if self._graph.is_patch_block(block):
-            self.patch_job_count += job_count
-        else:
-            self.image_job_count += job_count
-            self._open_image_job_count += job_count
+        stage = self._graph.get_stage_name(block)
+        self.job_counts[stage] += job_count
+        self._open_job_counts[stage] += job_count
 
     def _should_open_block(self, first_open_block: int | None) -> bool:
         leases = self._leases
         surplus_count = max(MIN_SURPLUS_JOBS, MAX_SURPLUS_S * self._throughput.jobs_per_s)
         if not self._unopened or leases.job_count > JOBS_PER_SLOT * leases.slot_count + surplus_count:
             return False
-        is_unmeasured = self.space.lacks_image_size and self._throughput.durations.image_seconds is not None
-        if is_unmeasured and sum(leases.unfinished_counts) >= leases.slot_count > 0:
+        stage = self._graph.get_stage_name(block := self._unopened[0])
+        is_unmeasured = self.space.lacks_job_size(stage) and self._throughput.durations.get_mean_seconds(
+            stage
+        )
+        if is_unmeasured and leases.unfinished_counts.total() >= leases.slot_count > 0:
             return False  # Leases grow with the first duration, which arrives before the first completion.
-        block = self._unopened[0]
         if self.is_throttled and not self._campaign.list_reader_sites(block):
             return False
         is_next = first_open_block is None or self.ranks[block] < self.ranks[first_open_block]

@@ -134,7 +134,7 @@ class Scheduler:
                     held.lease_id, worker.name, held.block, held.epoch, jobs, unfinished, now - held.age_s
                 )
                 lease.queue_s, lease.resources = MAX_WHOLE_BLOCK_S, held.resources
-                lease.is_patch = self.campaign.graph.is_patch_block(held.block)
+                lease.stage_name = self.campaign.get_stage_name(held.block)
                 ledger = self.campaign.ledger
                 lease.may_precede_update = ledger.pipeline.version != ledger.spec.pipeline.version
                 self.leases.add_lease(lease)
@@ -226,15 +226,14 @@ class Scheduler:
                 else "start a larger worker, or lower the stage's needs with `skyledger pipeline update`",
             )
 
-    def estimate_slot_seconds(self, stage_name: str) -> float | None:
-        """Return the mean slot time of a job, including the slots that its cores or memory leave unused."""
-        job_seconds = self.durations.patch_seconds if stage_name == "patch" else self.durations.image_seconds
-        job_count = self.leases.count_concurrent_jobs(
-            get_stage_resources(self.campaign.ledger.pipeline.stages[stage_name])
-        )
-        return (
-            job_seconds * (self.leases.slot_count / job_count) if job_seconds and job_count else job_seconds
-        )
+    def estimate_slot_seconds(self) -> dict[str, float]:
+        """Return each timed stage's slot time per job, with the slots that its resources leave unused."""
+        slot_seconds = {}
+        for name, stage in self.campaign.ledger.pipeline.stages.items():
+            if job_seconds := self.durations.get_mean_seconds(name):
+                job_count = self.leases.count_concurrent_jobs(get_stage_resources(stage))
+                slot_seconds[name] = job_seconds * (self.leases.slot_count / job_count if job_count else 1.0)
+        return slot_seconds
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
         """A worker that cannot run the current pipeline gets only exclusions."""
@@ -284,8 +283,7 @@ class Scheduler:
         return tuple(sorted(groups, key=lambda group: -group.worker_count)[:MAX_LISTED_PROBLEMS])
 
     def compute_budget(self, worker: WorkerState, now: float) -> WorkerBudget:
-        slot_seconds = self.queue.image_job_count * (self.durations.image_seconds or 0.0)
-        slot_seconds += self.queue.patch_job_count * (self.durations.patch_seconds or 0.0)
+        slot_seconds = self.durations.sum_seconds(self.queue.job_counts)
         return WorkerBudget(
             worker,
             self.durations,
@@ -297,7 +295,7 @@ class Scheduler:
     def estimate_duration(self, block: int) -> Estimate | None:
         """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""
         estimate = self.durations.estimate_duration(block)
-        mean_s = self.campaign.state.job_seconds[self.campaign.graph.is_patch_block(block)]
+        mean_s = self.campaign.state.job_seconds[self.campaign.graph.get_stage(block).index]
         if estimate is None and mean_s:
             return Estimate(mean_s, DEFAULT_P90_TO_MEAN_RATIO * mean_s)
         return estimate

@@ -121,7 +121,7 @@ class WorkerBudget:
         if available_count * mean_s <= self._whole_block_s * slot_count:
             return available_count
         job_count = min(free, slot_count) * jobs_per_slot
-        if self._durations.graph.is_patch_block(block):
+        if self._durations.graph.get_stage(block).sources:
             job_count = max(job_count, self._patch_lease_s / mean_s)
         return min(available_count, max(1, int(job_count)))
 
@@ -130,10 +130,11 @@ class WorkerBudget:
         return max(estimate.mean_s, self._estimate_job_bytes(block) / SLOT_BYTES_PER_S) if estimate else None
 
     def _estimate_run_job_seconds(self, block: int) -> float:
-        """Return 0 unless the block is leased in runs. Until a patch job finishes, assume an image's."""
+        """Return 0 unless the block is leased in runs. Until its stage is timed, assume a source's time."""
         if self._estimate_job_bytes(block) < MIN_LARGE_JOB_BYTES:
             return 0.0
-        return self._estimate_job_seconds(block) or self._durations.image_seconds or 0.0
+        sources = self._durations.graph.get_stage(block).sources
+        return self._estimate_job_seconds(block) or max(map(self._durations.get_mean_seconds, sources))
 
     def _add_load(self, job: Resources, load: float) -> None:
         self._loads[job] = self._loads.get(job, 0.0) + load

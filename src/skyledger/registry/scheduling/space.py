@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from pyroaring import BitMap
 
@@ -28,23 +28,22 @@ class SpaceBudget:
 
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
-        self._byte_counts: Counter[bool] = Counter()  # Both are by `is_patch_block`.
-        self._job_counts: Counter[bool] = Counter()
+        self._byte_counts: Counter[str] = Counter()  # Both are by stage.
+        self._job_counts: Counter[str] = Counter()
         self._recent_bytes = deque([0], maxlen=UNMEASURED_TICK_COUNT)  # By tick.
-        self._unsealed_counts: Counter[bool] = Counter()  # Of done jobs. One failed job prevents a seal.
+        self._unsealed_counts: Counter[str] = Counter()  # Of done jobs. One failed job prevents a seal.
         self._free_bytes = math.inf
         self._reserve_ratio = CONNECTED_RESERVE_RATIO
         self._disconnected_at = math.inf
         for block, seal in campaign.seals.items():
             # A seal omits INTERMEDIATE packs, so it only serves until the first completion.
-            is_patch = campaign.graph.is_patch_block(block)
-            self._byte_counts[is_patch] += seal.input_bytes + seal.published_bytes
-            self._job_counts[is_patch] += campaign.graph.job_counts[block]
-        self._unobserved_stages = {False, True}
+            stage = campaign.get_stage_name(block)
+            self._byte_counts[stage] += seal.input_bytes + seal.published_bytes
+            self._job_counts[stage] += campaign.graph.job_counts[block]
+        self._unobserved_stages = set(campaign.graph.stage_blocks)
 
-    @property
-    def lacks_image_size(self) -> bool:
-        return self._free_bytes < math.inf and not self._job_counts[False]
+    def lacks_job_size(self, stage: str) -> bool:
+        return self._free_bytes < math.inf and not self._job_counts[stage]
 
     @property
     def is_low(self) -> bool:
@@ -54,12 +53,12 @@ class SpaceBudget:
     def record_completion(self, completion: Completion) -> None:
         if completion.reused:
             return
-        if (is_patch := self._campaign.graph.is_patch_block(completion.block)) in self._unobserved_stages:
-            self._unobserved_stages.remove(is_patch)
-            del self._byte_counts[is_patch], self._job_counts[is_patch]
+        if (stage := self._campaign.get_stage_name(completion.block)) in self._unobserved_stages:
+            self._unobserved_stages.remove(stage)
+            del self._byte_counts[stage], self._job_counts[stage]
         size = sum(pack.size for pack in completion.packs)
-        self._byte_counts[is_patch] += size
-        self._job_counts[is_patch] += len(BitMap.deserialize(completion.jobs))
+        self._byte_counts[stage] += size
+        self._job_counts[stage] += len(BitMap.deserialize(completion.jobs))
         self._recent_bytes[-1] += size
 
     def handle_tick(self, now: float, free_bytes: float, *, can_checkpoint: bool) -> None:
@@ -71,23 +70,19 @@ class SpaceBudget:
         self._unsealed_counts.clear()
         for block, item in self._campaign.progress.items():
             if item.seal is None and item.slot_seconds:
-                self._unsealed_counts[self._campaign.graph.is_patch_block(block)] += len(item.done)
+                self._unsealed_counts[self._campaign.get_stage_name(block)] += len(item.done)
 
-    def has_space(self, image_job_count: int, patch_job_count: int) -> bool:
-        """Return whether the reserve remains after the results of that many further jobs."""
-        image_bytes, patch_bytes = self._estimate_job_bytes(False), self._estimate_job_bytes(True)
-        pending_bytes = (
-            image_job_count * image_bytes + patch_job_count * patch_bytes + sum(self._recent_bytes)
-        )
+    def has_space(self, job_counts: Mapping[str, int]) -> bool:
+        """Return whether the reserve remains after the results of that many further jobs, by stage."""
+        pending_bytes = self._estimate_bytes(job_counts) + sum(self._recent_bytes)
         reserved_bytes = self._reserve_ratio * (self._estimate_unaccepted_bytes() + pending_bytes)
         return self._free_bytes - pending_bytes >= reserved_bytes
 
     def _estimate_unaccepted_bytes(self) -> float:
-        return sum(
-            (self._campaign.sealed_job_counts[is_patch] + self._unsealed_counts[is_patch])
-            * self._estimate_job_bytes(is_patch)
-            for is_patch in (False, True)
-        )
+        return self._estimate_bytes(self._campaign.sealed_job_counts + self._unsealed_counts)
 
-    def _estimate_job_bytes(self, is_patch: bool) -> float:
-        return self._byte_counts[is_patch] / max(1, self._job_counts[is_patch])
+    def _estimate_bytes(self, job_counts: Mapping[str, int]) -> float:
+        return sum(
+            count * (self._byte_counts[stage] / max(1, self._job_counts[stage]))
+            for stage, count in job_counts.items()
+        )

@@ -49,7 +49,7 @@ def find_overdue_leases(
                 yield lease
             continue
         # The first jobs to finish are the fastest, so the estimate is too low while most are unfinished.
-        censoring_factor = 1 + leases.unfinished_counts[lease.is_patch] / estimate.job_count
+        censoring_factor = 1 + leases.unfinished_counts[lease.stage_name] / estimate.job_count
         threshold = delay_factor * min(censoring_factor, MAX_CENSORING_FACTOR) * 2**lease.generation
         if compute_lateness(lease, estimate, now) > max(threshold, MIN_LATENESS):
             yield lease
