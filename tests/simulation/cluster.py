@@ -1,4 +1,4 @@
-"""Three whole sites in one process, with every invariant checked as they run."""
+"""Whole sites in one process, with every invariant checked as they run."""
 
 import asyncio
 import contextlib
@@ -46,7 +46,6 @@ from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNet
 from tests.simulation.pipeline import PipelineBehavior
 from tests.simulation.settings import (
     LYRA,
-    SITES,
     Settings,
     build_shared_expander,
     build_small_plan,
@@ -89,7 +88,7 @@ class SimulatedCluster:
         }
         self.operators: dict[str, OperatorClient] = {}
         self.blocked_until = 0.0  # A fault makes acceptance impossible until this time.
-        self.surviving_sites = list(SITES)
+        self.surviving_sites = list(settings.sites)
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
         self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
         self._replica_checker = ReplicaChecker(self.monitor.ledger, self._list_serving_disks)
@@ -113,7 +112,7 @@ class SimulatedCluster:
                 )
             self.hosts[name].on_start = self._stalls.record_start
             self.hosts[name].start()
-        for site in SITES:
+        for site in self.settings.sites:
             self.operators[site] = OperatorClient(self.connect_client(site, Role.OPERATOR), self.config)
             SimulatedProcess(f"{site}-poller").create_task(self._poll_status(site))
             for _ in range(self.settings.worker_count):

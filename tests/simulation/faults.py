@@ -20,7 +20,6 @@ from tests.simulation.loop import get_current_process
 from tests.simulation.network import Cut
 from tests.simulation.overload import SLOWDOWN_SCALES, Bottleneck, limit_capacity
 from tests.simulation.pipeline import JobKey
-from tests.simulation.settings import SITES
 
 logger = logging.getLogger(__name__)
 
@@ -297,7 +296,7 @@ class FaultInjector:
     async def fill_queues(self, host: Host, duration_s: float) -> None:
         """Make stores answer OVERLOADED, which the small campaign's own load never does."""
         random, classes = self._random, [each for each in TrafficClass if each is not TrafficClass.CONTROL]
-        remote_sites = [None if site == host.site else site for site in SITES]
+        remote_sites = [None if site == host.site else site for site in self._cluster.settings.sites]
         probability = random.choice((0.3, 1.0))
         with contextlib.ExitStack() as releases:
             stores = self._cluster.list_hosts(host.site, Role.STORE)
@@ -452,7 +451,7 @@ class FaultInjector:
         return [*nodes[: len(nodes) // 2], self._random.choice(self._cluster.list_hosts(site, Role.STORE))]
 
     def _choose_other_site(self, host: Host) -> str:
-        return self._random.choice([site for site in SITES if site != host.site])
+        return self._random.choice([site for site in self._cluster.settings.sites if site != host.site])
 
     async def _choose_target(self) -> Host:
         cluster, random = self._cluster, self._random

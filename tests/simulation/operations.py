@@ -12,7 +12,6 @@ from skyledger.net.rpc import RpcError
 from skyledger.protocol import control
 from tests.simulation.cluster import POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.faults import DURATIONS_S
-from tests.simulation.settings import SITES
 
 logger = logging.getLogger(__name__)
 
@@ -46,8 +45,14 @@ class RandomOperator:
                 operations, (2, 1, 4, 2, 1, 1), k=self._random.randint(1, 5)
             ):
                 await asyncio.sleep(self._random.uniform(0, window_s / 4))
-                tasks.create_task(operation(self._random.choice(SITES), self._random.choice(DURATIONS_S)))
-        disabled_site = None if self._cluster.settings.site_sets else self._random.choice(SITES)
+                tasks.create_task(
+                    operation(
+                        self._random.choice(self._cluster.settings.sites), self._random.choice(DURATIONS_S)
+                    )
+                )
+        disabled_site = (
+            None if self._cluster.settings.site_sets else self._random.choice(self._cluster.settings.sites)
+        )
         restoration = asyncio.create_task(self._restore_service(disabled_site))
         try:
             await self._cluster.wait_for_acceptance()

@@ -4,6 +4,7 @@ import asyncio
 import enum
 import itertools
 from collections.abc import Awaitable
+from dataclasses import replace
 from random import Random
 
 from skyledger.config.campaign import Policy
@@ -31,6 +32,9 @@ SUCCESSOR_SEEDS = (16, 17, 18, 19, 20, 22, 26, 27, 28, 31)  # By `seed % 32`.
 EXCLUDING_SEED_INTERVAL = 5  # Coprime with 16, so that permanent failures meet every other variant.
 FINITE_CAPACITY_INTERVAL = 3
 MAX_LOGGED_ROW_BYTES = (0, 0, 300, 64 << 10)  # All, some or no rows go to the spools.
+# From this seed, the sites and the stages vary too. Tests and the journal name earlier seeds' schedules.
+FIRST_SHAPED_SEED = 1_000_000
+SITE_COUNTS = (3, 3, 3, 4, 5)
 OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
 
@@ -63,7 +67,7 @@ def draw_settings(seed: int) -> Settings:
     if profile is Profile.OVERLOAD:
         return draw_overload(seed).build_settings()
     is_excluding = seed % EXCLUDING_SEED_INTERVAL == 4
-    return Settings(
+    settings = Settings(
         seed=seed,
         registry_count=random.choice((3, 3, 3, 3, 5)),
         store_count=random.choice((2 if profile is Profile.TRANSIENT else 3, 3, 3, 3, 3, 5)),
@@ -97,6 +101,14 @@ def draw_settings(seed: int) -> Settings:
         max_logged_row_bytes=Random(f"spool-{seed}").choice(MAX_LOGGED_ROW_BYTES),
         storage_sites=tuple(Random(f"storage-{seed}").sample(SITES, STORAGE_SITE_COUNTS[seed % 7])),
     )
+    return _draw_shape(settings) if seed >= FIRST_SHAPED_SEED else settings
+
+
+def _draw_shape(settings: Settings) -> Settings:
+    random = Random(f"shape-{settings.seed}")
+    further_shares = random.choices((0, 0.2, 1), k=random.choice(SITE_COUNTS) - len(SITES))
+    shares = (*settings.shares, *(share * max(settings.shares) for share in further_shares))
+    return replace(settings, shares=shares)
 
 
 def run_seed(seed: int) -> SimulatedCluster:
@@ -150,18 +162,20 @@ async def _run_with_machine_faults(
 async def _run_minority_crashes(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
     cluster.monitor.allowed_moves = {MoveReason.REBALANCE}
     await cluster.wait_for_repairs()
-    await cluster.submit_campaign(site=random.choice(SITES))
-    await asyncio.gather(*(injector.crash_minority(site, CAMPAIGN_WINDOW_S / 2) for site in SITES))
+    await cluster.submit_campaign(site=random.choice(cluster.settings.sites))
+    await asyncio.gather(
+        *(injector.crash_minority(site, CAMPAIGN_WINDOW_S / 2) for site in cluster.settings.sites)
+    )
 
 
 async def _run_permanent_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
     await cluster.wait_for_repairs()
     await asyncio.gather(
-        cluster.submit_campaign(site=random.choice(SITES)),
+        cluster.submit_campaign(site=random.choice(cluster.settings.sites)),
         injector.inject_fault(
             random.choice((injector.destroy_site, injector.destroy_link)), CAMPAIGN_WINDOW_S / 2
         ),
-        *(injector.destroy_minority(site, CAMPAIGN_WINDOW_S / 2) for site in SITES),
+        *(injector.destroy_minority(site, CAMPAIGN_WINDOW_S / 2) for site in cluster.settings.sites),
     )
 
 
@@ -184,13 +198,13 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
         if succession:
             await succession.submit_chain(CAMPAIGN_WINDOW_S)
         else:
-            await cluster.submit_campaign(site=random.choice(SITES))
+            await cluster.submit_campaign(site=random.choice(cluster.settings.sites))
         if variant in OPERATED_SEEDS:
             await operator.run_operations(CAMPAIGN_WINDOW_S)
         await cluster.wait_for_acceptance()
         if not is_publication_deferred:
             await asyncio.gather(
-                cluster.publish_release(random.choice(SITES)),
+                cluster.publish_release(random.choice(cluster.settings.sites)),
                 inject_faults("publication", random.choice((0, 0, 1, 2)), PUBLICATION_WINDOW_S),
             )
         if succession:

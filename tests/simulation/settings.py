@@ -21,6 +21,7 @@ from tests.simulation import pipeline
 from tests.simulation.mount import LOOKUP_CACHE_S
 
 SITES = LYRA, WESTHAVEN, NORTHMOOR = ("lyra", "westhaven", "northmoor")
+FURTHER_SITES = ("eastgate", "southfield")
 ONLY_LYRA = (1, 0, 0)  # A value of `Settings.shares`.
 SKY = SkyConfig(patch_order=6, shard_order=5, shard_jobs=1000)
 SMALL_EXPOSURE_COUNT = 24
@@ -74,13 +75,17 @@ class Settings:
     exposure_count: int = SMALL_EXPOSURE_COUNT
     liveness_timeout_s: float = 180.0
     policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
-    shares: tuple[float, ...] = (40, 35, 25)
+    shares: tuple[float, ...] = (40, 35, 25)  # One for each site.
     site_sets: tuple[tuple[str, ...], ...] = ()  # Image blocks take turns at being readable only there.
     storage_sites: tuple[str, ...] = ()  # Those with a shared filesystem.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
     max_logged_row_bytes: int = MAX_LOGGED_ROW_BYTES  # Workers write larger rows to the spools.
     has_finite_capacity: bool = False  # Processes run the production transport, and all work takes time.
     has_small_constants: bool = True  # Otherwise only those that the invariants assume are replaced.
+
+    @property
+    def sites(self) -> tuple[str, ...]:
+        return (*SITES, *FURTHER_SITES)[: len(self.shares)]
 
     def list_constants(self) -> dict[str, object]:
         prefixes = "" if self.has_small_constants else ASSUMED_MODULES
@@ -97,13 +102,13 @@ class Settings:
                     allowed_pipelines=(pipeline.__name__,),
                     storage=f"file:///{site}" if site in self.storage_sites else None,
                 )
-                for site in SITES
+                for site in self.sites
             }
         )
 
     def build_campaign_config(self, name: str) -> CampaignConfig:
         exposures = ExposuresConfig(synthetic=_describe_exposures(self.plan_seed, self.exposure_count))
-        shares = dict(zip(SITES, self.shares, strict=True))
+        shares = dict(zip(self.sites, self.shares, strict=True))
         return CampaignConfig(name, exposures, pipeline.PIPELINE, sky=SKY, shares=shares, policy=self.policy)
 
 

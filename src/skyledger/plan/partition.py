@@ -16,6 +16,7 @@ from skyledger.plan.graph import BlockGraph
 
 DIRECTION_COUNT = 48
 CUTS_PER_SITE = 6
+MAX_SEARCHED_SITES = 3  # The search grows factorially, so further sites get their best cut at once.
 # A job of imbalance delays the end of the campaign, while a job on a border only uses a link.
 IMBALANCE_PENALTY = 2.0
 BALANCING_PASSES = 6
@@ -115,8 +116,9 @@ class _Bisector:
         if len(shares) == 1:
             yield dict.fromkeys(shares, shards)
             return
+        is_searched = len(shares) <= MAX_SEARCHED_SITES
         # With two sites, cutting off the second gives the same divisions as cutting off the first.
-        for site in list(shares)[: 1 if len(shares) == 2 else None]:
+        for site in shares if is_searched and len(shares) > 2 else list(shares)[:1]:
             other_shares = {name: share for name, share in shares.items() if name != site}
             groups = [(site,), tuple(other_shares)]
             # Heights span 2, so a shard that only one side can read goes to that side in every direction.
@@ -127,7 +129,7 @@ class _Bisector:
                 for heights in itertools.chain(self._heights, self._heights + bias if bias.any() else ())
             )
             for taken, remaining in heapq.nsmallest(
-                CUTS_PER_SITE, cuts, key=partial(self.compute_penalty, shares, groups)
+                CUTS_PER_SITE if is_searched else 1, cuts, key=partial(self.compute_penalty, shares, groups)
             ):
                 for regions in self.split_region(remaining, other_shares):
                     yield {site: taken, **regions}

@@ -68,31 +68,36 @@ class Balancer:
 
     def divide_blocks(self, owner: str, blocks: Sequence[int]) -> list[Move]:
         """Divide `blocks`, each of which some recipient can run, so that the recipients finish together."""
-        recipients = self.list_recipients(owner)
-        if len(recipients) < 2 or not blocks:
-            return [self._campaign.describe_move(block, site) for site in recipients for block in blocks]
-        first, second = (self._backlogs[site] for site in recipients)
-        total_work = first.work + second.work + self._measure_work(blocks)
-        quota = total_work * first.work_per_s / (first.work_per_s + second.work_per_s) - first.work
-        near, far = (self._ledger.list_shards(site) for site in recipients)
+        recipients, remaining, owners = self.list_recipients(owner), list(blocks), {}
+        for index, site in enumerate(recipients):
+            others = recipients[index + 1 :]
+            taken = self._select_share(owner, remaining, site, others) if others and remaining else remaining
+            owners.update(dict.fromkeys(taken, site))
+            remaining = [block for block in remaining if block not in owners]
+        return [self._campaign.describe_move(block, owners[block]) for block in blocks if block in owners]
+
+    def _select_share(self, owner: str, blocks: Sequence[int], site: str, others: Sequence[str]) -> set[int]:
+        """Return those of `blocks` that `site` should run, if `others` run the rest."""
+        own, backlogs = self._backlogs[site], [self._backlogs[name] for name in (site, *others)]
+        total_work = sum(item.work for item in backlogs) + self._measure_work(blocks)
+        quota = total_work * own.work_per_s / sum(item.work_per_s for item in backlogs) - own.work
+        near = self._ledger.list_shards(site)
+        far = [shard for other in others for shard in self._ledger.list_shards(other)]
         shards = order_by_affinity(self._graph, list(filter(self._graph.is_shard, blocks)), near, far)
         shard_work, splits = self._measure_shard_work(blocks), []
         for order in list_compact_orders(self._graph, shards):
             count = np.abs(np.append(0, shard_work[order].cumsum()) - quota).argmin()
-            splits.append(dict(zip(recipients, np.split(order, [count]), strict=True)))
+            # The next recipient stands for all others when the borders are compared.
+            splits.append(dict(zip((site, others[0]), np.split(order, [count]), strict=True)))
         borders = BorderModel(self._ledger, self._reports, blocks)
         split = min(splits, key=borders.compute_cost)
-        taken = {
-            block
-            for block, site in borders.assign_image_blocks(split, blocks).items()
-            if site == recipients[0]
-        }
-        taken.update(split[recipients[0]].tolist())
-        first_movable, second_movable = (
-            set(find_movable_blocks(self._ledger, owner, [site])) for site in recipients
+        taken = {block for block, name in borders.assign_image_blocks(split, blocks).items() if name == site}
+        taken.update(split[site].tolist())
+        movable_here, movable_elsewhere = (
+            set(find_movable_blocks(self._ledger, owner, names)) for names in ([site], others)
         )
-        taken = (taken | (first_movable - second_movable)) - (second_movable - first_movable)
-        return [self._campaign.describe_move(block, recipients[block not in taken]) for block in blocks]
+        taken = (taken | (movable_here - movable_elsewhere)) - (movable_elsewhere - movable_here)
+        return taken.intersection(blocks)
 
     def plan_demand(self, owner: str) -> list[Move]:
         """Take from a silent `owner` the inputs that this site waits for, and some shards to work on."""
