@@ -17,6 +17,7 @@ from skyledger.plan.matching import PlanMatcher, select_exposure_jobs
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import AuditRecord, ExcludeJobs, JobSet
 from skyledger.protocol.operator import CampaignRecords
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
 _CHANGE_MESSAGE = (
@@ -69,7 +70,7 @@ def carry_exclusions(
                 seen_jobs[block] |= jobs
                 jobs_by_block[block] |= jobs - changed_jobs if config.keep_exclusions == "unchanged" else jobs
                 if config.keep_exclusions is None and (indexes := list(jobs & changed_jobs)):
-                    if expander.plan.graph.is_patch_block(block):
+                    if expander.plan.graph.get_dimension(block) is Dimension.PATCH:
                         changed_patches.update(expander.list_patches(block)[indexes].tolist())
                     else:
                         exposure_indexes = expander.expand_image_block(block).exposure_index[indexes]
@@ -112,7 +113,7 @@ def _match_jobs(
         excluded_jobs[job_set.block] = np.array(BitMap.deserialize(job_set.jobs).to_array(), np.int64)
         for block, pairs in matcher.pair_jobs(job_set.block, excluded_jobs[job_set.block]).items():
             matches[block][0].update(pairs.other_jobs)
-            if not graph.is_patch_block(block):
+            if graph.get_dimension(block) is Dimension.DETECTOR:
                 is_changed = ~matcher.find_unchanged_images(job_set.block)[pairs.jobs]
                 matches[block][1].update(pairs.other_jobs[is_changed])
     replacements = resolver.find_replacements(excluded_jobs) if resolver else Replacements({}, [])
@@ -121,7 +122,7 @@ def _match_jobs(
         if has_changed:
             matches[block][1].add(job)
     for block, (jobs, changed_jobs) in matches.items():
-        if not graph.is_patch_block(block):
+        if graph.get_dimension(block) is Dimension.DETECTOR:
             changed_jobs |= jobs & BitMap(
                 np.flatnonzero(select_exposure_jobs(matcher.other, block, rerun_ids))
             )

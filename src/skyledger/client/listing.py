@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
+from skyledger.specs.stages import Dimension
 
 # Each listed block must be expanded, which takes tens of milliseconds in a year's plan.
 _MAX_LISTED_BLOCKS = 500
@@ -34,7 +35,7 @@ def list_jobs(plan: Plan, jobs: Mapping[int, BitMap]) -> JobListing:
         if not (numbers := list(jobs[block][: _MAX_LISTED_JOBS - listed_count])):
             continue
         listed_count += len(numbers)
-        if block < plan.graph.shard_count:
+        if plan.graph.get_dimension(block) is Dimension.PATCH:
             patches += expander.list_patches(block)[numbers].tolist()
             continue
         images = expander.expand_image_block(block)

@@ -37,7 +37,7 @@ async def find_output(client: OperatorClient, campaign: str | None, key: JobKey,
     outline = await client.get_outline(await client.resolve_campaign(campaign))
     expander = PlanExpander(await load_plan(client, outline))
     block, job = find_job(expander, key)
-    stage = outline.pipeline.patch if isinstance(key, int) else outline.pipeline.image
+    stage = outline.pipeline.stages[expander.plan.graph.get_stage_name(block)]
     if name not in stage.outputs:
         raise InputError(f"the job has no output {name!r}; its outputs are {', '.join(stage.outputs)}")
     query = RowQuery(outline.name, [RowSelection(block, [job])], includes_provisional=True)

@@ -14,6 +14,7 @@ from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.plan.matching import PlanMatcher
 from skyledger.plan.plan import Plan
 from skyledger.plan.ranks import find_job_numbers
+from skyledger.specs.stages import Dimension
 
 # Exposures with different ids may be one observation if their pointings and times are this close.
 MAX_SEPARATION_RAD = np.radians(1 / 60)
@@ -42,7 +43,7 @@ class RenameResolver:
         patches: list[int] = []
         images_by_id: defaultdict[str, set[_Image]] = defaultdict(set)
         for block, jobs in jobs_by_block.items():
-            if self._earlier.graph.is_patch_block(block):
+            if self._earlier.graph.get_dimension(block) is Dimension.PATCH:
                 patches += expander.list_patches(block)[jobs].tolist()
                 continue
             images = expander.expand_image_block(block)

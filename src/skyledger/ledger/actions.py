@@ -95,9 +95,7 @@ def _find_pipeline_conflict(campaign: Campaign, pipeline: PipelineSpec) -> str |
 
 def _collect_output_names(pipeline: PipelineSpec) -> dict[str, tuple[str, ...]]:
     return {
-        "image.outputs": pipeline.image.outputs,
-        "patch.inputs": pipeline.patch.inputs,
-        "patch.outputs": pipeline.patch.outputs,
-        "patch.publish": pipeline.patch.publish,
-        "patch.tables": pipeline.patch.tables,
+        f"{name}.{key}": getattr(stage, key)
+        for name, stage in pipeline.stages.items()
+        for key in ("inputs", "outputs", "publish", "tables")
     }

@@ -121,7 +121,7 @@ class Campaign:
         return self._history_sequences[-1] if self.history else self.creation_sequence
 
     def find_catalog_problem(self) -> Problem | None:
-        if "catalog" not in self.spec.pipeline.patch.publish:
+        if "catalog" not in self.spec.pipeline.catalog_stage.publish:
             return None
         return self.results.find_catalog_problem(
             is_final=self.is_complete, allow_distant_rows=self.spec.policy.allow_distant_rows

@@ -15,6 +15,7 @@ from skyledger.plan.classification import ImageClassifier
 from skyledger.plan.footprints import Footprints, project_in_chunks
 from skyledger.plan.images import ImageColumns, describe_images
 from skyledger.plan.plan import Plan
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import SkyledgerError
 
 _CHUNK_IMAGES = 24_000  # Bounds the temporary arrays.
@@ -71,7 +72,7 @@ class PlanExpander:
 
     def expand_image_block(self, block: int) -> ImageJobs:
         graph = self.plan.graph
-        if not graph.shard_count <= block < graph.block_count:
+        if not (0 <= block < graph.block_count and graph.get_dimension(block) is Dimension.DETECTOR):
             raise ValueError(f"block {block} is not an image block")
         with self._block_lock:
             if block in self._blocks:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from skyledger.plan.arrays import BoolArray, IntArray, sort_unique
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
+from skyledger.specs.stages import Dimension
 
 NOT_FOUND = -1
 _DETECTOR_BITS = 16
@@ -47,7 +48,7 @@ def select_exposures(plan: Plan, exposure_ids: Sequence[str]) -> BoolArray:
 def select_exposure_jobs(expander: PlanExpander, block: int, exposure_ids: Sequence[str]) -> BoolArray:
     """Return which jobs of `block` process or read an image of one of the exposures."""
     is_selected = select_exposures(expander.plan, exposure_ids)
-    if not expander.plan.graph.is_patch_block(block):
+    if expander.plan.graph.get_dimension(block) is Dimension.DETECTOR:
         return is_selected[expander.expand_image_block(block).exposure_index]
     inputs = expander.expand_shard(block)
     return np.logical_or.reduceat(is_selected[inputs.exposure_index][inputs.images], inputs.offsets[:-1])
@@ -62,7 +63,7 @@ class PlanMatcher:
 
     def pair_jobs(self, block: int, jobs: IntArray) -> dict[int, JobPairs]:
         """Return those of `jobs` that the other plan has, by their block there."""
-        if self.expander.plan.graph.is_patch_block(block):
+        if self.expander.plan.graph.get_dimension(block) is Dimension.PATCH:
             return self._pair_patch_jobs(block, jobs)
         images = self.expander.expand_image_block(block)
         exposure_index, detector = self._map_images(images.exposure_index[jobs], images.detector[jobs])
