@@ -25,6 +25,7 @@ _get_profile = attrgetter(
     "pipeline_version",
     "environments",
     "file_check",
+    "record_check",
 )
 
 
