@@ -24,6 +24,13 @@ from tests.simulation.network import SimulatedFabric
 CLUSTER = ClusterConfig({site: SiteConfig((), (f"{site}:1",)) for site in "abc"})
 
 
+@pytest.fixture(autouse=True)
+def skip_health_checks(monkeypatch):
+    """CLUSTER has no registry. tests/simulation/test_cluster_check.py covers these."""
+    for name in ("check_members", "check_sites"):
+        monkeypatch.setattr(f"skyledger.deploy.check.{name}", mock.AsyncMock(return_value=[]))
+
+
 def start_cluster(directory, starting_store=None):
     certificates.create_certificates(CLUSTER, directory)
     fabric = SimulatedFabric(CLUSTER, Random(0))
@@ -76,9 +83,9 @@ def test_check_waits_for_a_starting_node_until_the_timeout(tmp_path, timeout_s, 
             return msgspec.structs.replace(description, problem=problem, time=time.time())
 
         fabric.endpoints["b-store-0"].register_handler(DESCRIBE_NODE, describe_node)
-        await checker.wait_for_nodes(timeout_s)
+        report = await checker.check_cluster(0, timeout_s)
         assert get_time() < ready_at + 2
-        return await checker.check_cluster(0)
+        return report
 
     assert [problem.message for problem in run_simulation(run()).problems] == expected
 
@@ -115,6 +122,16 @@ def test_measured_bandwidth_is_near_the_cap(tmp_path, monkeypatch):
     assert [problem.subjects for problem in report.problems] == [
         ["c-store-0>a-store-0", "c-store-0>b-store-0"]
     ]
+
+
+def test_disk_that_does_not_answer_is_named(tmp_path, monkeypatch):
+    monkeypatch.setattr(SimulatedDisk, "get_free_bytes", mock.Mock(side_effect=TimeoutError))
+
+    async def run():
+        return await start_cluster(tmp_path)[1].check_cluster(0)
+
+    [problem] = run_simulation(run()).problems
+    assert problem.message == "the disk does not report its free space: timeout"
 
 
 def test_store_that_is_still_reading_its_disk_is_named(tmp_path):

@@ -1,7 +1,10 @@
 """R12.9: nodes whose committed entries differ neither elect nor follow each other."""
 
+from unittest import mock
+
 import pytest
 
+from skyledger.deploy.backup.restoration import mark_as_restored
 from skyledger.raft.errors import InvariantError
 from tests.raft.cluster import GROUP, SafetyChecker, ScriptedCluster
 
@@ -87,7 +90,8 @@ def restore_site_beside_lagging_site(*, is_marked):
     for number in range(3):
         cluster.roll_back_node(number)
         if is_marked:
-            cluster.nodes[number].disk.remove_file(f"{GROUP}/initialized")
+            with mock.patch("skyledger.deploy.backup.restoration.LEDGER_GROUP", GROUP):
+                mark_as_restored(cluster.nodes[number].disk, 0, rolls_back_ledger=False)
             cluster.nodes[number].start_process()  # It fsyncs the removal.
     for number in cluster.numbers:
         cluster.reboot_node(number)

@@ -1,4 +1,4 @@
-"""The runbook's restore of one site, and the blank nodes that resemble it."""
+"""The restore of one site, and the blank nodes that resemble it."""
 
 import asyncio
 import errno
@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from skyledger.client.lookup import find_image_jobs
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
+from skyledger.deploy.backup.restoration import mark_as_restored
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.protocol.jobs import encode_job_sets
@@ -161,6 +162,19 @@ async def test_only_a_restored_directory_takes_its_incarnation_from_the_cluster_
     restart_as_restored(hosts, reboot=False)
     await cluster.wait_until(lambda: all(host.is_voter for host in hosts), "lyra has rejoined")
     assert list_incarnations() == [1] * 6
+
+
+@simulate_cluster(worker_count=0)
+async def test_replacements_exclude_the_old_machines_even_if_the_ledger_rolls_back(cluster):
+    await asyncio.sleep(5)
+    hosts = cluster.list_hosts(LYRA, Role.REGISTRY)
+    for host in hosts:
+        cluster.config.incarnations[host.name] = 1
+        host.kill(reboot=True)
+        mark_as_restored(host.disk, 1, rolls_back_ledger=True)
+        host.start()
+    await asyncio.sleep(5)
+    assert {get_incarnation(host.node.ledger_group.nonce) for host in hosts} == {1}
 
 
 async def check_staged_restore(cluster, leader_index):

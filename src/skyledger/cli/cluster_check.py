@@ -37,7 +37,7 @@ def run_check(
     ] = 0,
     as_json: JsonOption = False,
 ) -> None:
-    """Check every node's reachability, version, certificate, clock and disk, and measure some links."""
+    """Check every node, each site's quorums and copies, and a sample of the links."""
     raise_descriptor_limit()
     report = run_coroutine(_check_cluster(cluster_path, site, sample_count, wait_s))
     if as_json:
@@ -54,8 +54,7 @@ async def _check_cluster(
     cluster = load_cluster(cluster_path)
     async with open_operator_network(cluster, cluster_path.parent, site) as network:
         checker = ClusterChecker(cluster, cluster_path.parent, network, Random())
-        await checker.wait_for_nodes(wait_s)
-        return await checker.check_cluster(sample_count)
+        return await checker.check_cluster(sample_count, wait_s)
 
 
 def _print_report(report: CheckReport) -> None:

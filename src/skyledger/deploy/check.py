@@ -1,4 +1,4 @@
-"""Checks a running deployment: a few calls to each node, and a sample of the links between stores."""
+"""Checks a running deployment: each node, each site's leader, and a sample of the links between stores."""
 
 import asyncio
 import functools
@@ -12,6 +12,7 @@ from random import Random
 import msgspec
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
+from skyledger.deploy.health import check_members, check_sites
 from skyledger.net.certificates import find_certificate_problem
 from skyledger.net.rpc import Network, RpcError
 from skyledger.net.tls import get_site_directory
@@ -48,7 +49,7 @@ class LinkReport(msgspec.Struct):
 
 class Problem(msgspec.Struct):
     message: str
-    subjects: list[str]  # Nodes, links or files.
+    subjects: list[str]  # Nodes, sites, links or files.
 
 
 class CheckReport(msgspec.Struct):
@@ -70,20 +71,17 @@ class ClusterChecker:
         self._subjects: defaultdict[str, list[str]] = defaultdict(list)  # By problem.
         self._find_certificate_problem = functools.cache(find_certificate_problem)
 
-    async def wait_for_nodes(self, timeout_s: float) -> None:
-        """Return once every node answers without a problem, or after `timeout_s`."""
-        deadline = get_time() + timeout_s
-        while get_time() < deadline:
-            await asyncio.gather(*map(self._check_node, self._cluster.nodes.values()))
-            if not self._subjects:
-                return
-            self._subjects.clear()
-            await asyncio.sleep(WAIT_INTERVAL_S)
+    async def check_cluster(self, sample_count: int, wait_s: float = 0.0) -> CheckReport:
+        """Measure `sample_count` links inside each site, and in each direction between two sites.
 
-    async def check_cluster(self, sample_count: int) -> CheckReport:
-        """Measure `sample_count` links inside each site, and in each direction between two sites."""
+        Before that, wait for at most `wait_s` until the nodes and sites have no problem.
+        """
+        deadline = get_time() + wait_s
+        nodes = await self._check_state()
+        while self._subjects and get_time() < deadline:
+            await asyncio.sleep(WAIT_INTERVAL_S)
+            nodes = await self._check_state()
         self._check_local_files()
-        nodes = await asyncio.gather(*map(self._check_node, self._cluster.nodes.values()))
         await asyncio.gather(
             *(
                 self._time_node(node, index * TIMED_CALL_INTERVAL_S)
@@ -103,6 +101,19 @@ class ClusterChecker:
         problems = [Problem(message, sorted(subjects)) for message, subjects in self._subjects.items()]
         links.sort(key=lambda link: (link.source, link.target))
         return CheckReport(self._build_id, problems, nodes, links)
+
+    async def _check_state(self) -> list[NodeReport]:
+        """Each step skips what an earlier one has failed, whose problem it would only repeat."""
+        self._subjects.clear()
+        nodes = await asyncio.gather(*map(self._check_node, self._cluster.nodes.values()))
+        failed_names = set(itertools.chain(*self._subjects.values()))
+        names = [node.name for node in nodes if node.name not in failed_names]
+        findings = await check_members(self._cluster, self._network, names)
+        if not (failed_names or findings):
+            findings = await check_sites(self._cluster, self._network)
+        for subject, problem in dict.fromkeys(findings):
+            self._subjects[problem].append(subject)
+        return nodes
 
     def _check_local_files(self) -> None:
         for site in self._cluster.sites:

@@ -64,23 +64,24 @@ class Diagnostics:
         self._disk_failure = failure
 
     async def _describe_node(self, _caller: Identity, _request: None) -> NodeDescription:
+        free_bytes = disk_problem = None
+        try:
+            free_bytes = await asyncio.wait_for(
+                asyncio.to_thread(self._disk.get_free_bytes), FREE_SPACE_TIMEOUT_S
+            )
+        except OSError as error:  # Includes `TimeoutError`.
+            disk_problem = f"the disk does not report its free space: {error.strerror or 'timeout'}"
         return NodeDescription(
             name=self._name,
             build_id=self._build_id,
             cluster_digest=self._cluster.compute_digest(),
             certificate=self._certificate,
-            free_bytes=await self._measure_free_bytes(),
+            free_bytes=free_bytes,
             time=time.time(),
-            problem=self._disk_failure or self._get_problem(),
+            problem=self._disk_failure or self._get_problem() or disk_problem,
             address=self._cluster.nodes[self._name].address,
             incarnation=self._cluster.get_incarnation(self._name),
         )
-
-    async def _measure_free_bytes(self) -> int | None:
-        try:
-            return await asyncio.wait_for(asyncio.to_thread(self._disk.get_free_bytes), FREE_SPACE_TIMEOUT_S)
-        except OSError:  # Includes `TimeoutError`.
-            return None
 
     async def _read_padding(self, caller: Identity, size: int) -> bytes:
         if not 0 <= size <= PADDING_BYTES:
