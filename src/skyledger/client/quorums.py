@@ -15,7 +15,7 @@ def find_divergence_problems(statuses: Iterable[NodeStatus | None]) -> Iterator[
             ProblemKind.DIVERGED_LOG,
             f"the log of {node} has diverged from the running nodes' log, which may lack "
             "results or releases after a restore from a backup",
-            "keep every data directory, and see 'Restore one site' in the runbook",
+            "keep every data directory, and see 'Restore several sites' in the runbook",
         )
 
 

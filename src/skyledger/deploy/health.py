@@ -57,11 +57,11 @@ async def check_members(cluster: ClusterConfig, network: Network, names: Sequenc
 def _find_registry_problems(name: str, status: NodeStatus) -> Iterator[Finding]:
     for group, view in (("its site's registry", status.registry), ("the ledger", status.ledger)):
         for peer in view.diverged_nodes:
-            yield peer, "its log has diverged from the running nodes' log; see 'Restore' in the runbook"
+            yield peer, "its log has diverged from the running nodes' log; see 'Backups' in the runbook"
         if view.awaited_nodes:
             yield name, f"{group} has no quorum, and waits for {', '.join(view.awaited_nodes)}"
         elif view.leader is None:
-            yield name, f"{group} has no leader; if most of its disks are lost, see 'Restore' in the runbook"
+            yield name, f"{group} has no leader; if most of its disks are lost, see 'Backups' in the runbook"
         elif not view.is_voter:
             yield name, f"the node has not caught up with {group}"
     if status.is_rejoining:

@@ -40,7 +40,7 @@ class RejoinGate:
             raise RpcError(ErrorCode.UNAVAILABLE, self._cause)
 
     def build_problem(self) -> Problem:
-        remedy = "start both other sites; if one is restored too or lost, see 'Restore' in the runbook"
+        remedy = "start both other sites; if one is restored too or lost, see 'Backups' in the runbook"
         return Problem(ProblemKind.NO_QUORUM, self._cause, remedy)
 
     @property
