@@ -16,6 +16,7 @@ from typing import Any
 from skyledger.config.command import expand_placeholders, qualify_program
 from skyledger.pipeline.coverage import StageCoverage, build_coverages
 from skyledger.pipeline.environment.digests import Environment
+from skyledger.pipeline.own_files import OwnFiles
 from skyledger.pipeline.packages import find_installed_packages
 from skyledger.pipeline.versions import InstalledCode, check_site_scripts
 from skyledger.software.context import Context, build_roots
@@ -70,6 +71,7 @@ class Pipeline:
     spec: PipelineSpec
     code: InstalledCode
     stages: dict[str, Stage]
+    own_files: OwnFiles
     environments: Sequence[Environment] = ()  # By stage. Only a worker measures them.
     uses_debugger: bool = False
     has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
@@ -86,7 +88,9 @@ def verify_pipeline(
     code.verify_digest()
     _remove_stale_bytecode({str(path) for path in code.files.values() if path.suffix == ".py"})
     check_site_scripts(spec, code, directory)
-    return Pipeline(spec, code, {}, coverages=build_coverages(spec, code, directory))
+    return Pipeline(
+        spec, code, {}, OwnFiles(spec, directory), coverages=build_coverages(spec, code, directory)
+    )
 
 
 def build_stage_context(

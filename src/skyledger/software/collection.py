@@ -158,6 +158,8 @@ class FactCollector:
                 if exists or not self._selector.is_temporary(path):
                     for aspect in ("type", "content") if os.path.isfile(path) else ("type",):
                         self.add_fact(aspect, path)
+                if exists and is_own_name(name):
+                    self._facts["written", name] = ""
         if removed_names:  # What the attempt missed in its own temporary directory is no fact.
             self._facts = {
                 key: value

@@ -17,6 +17,7 @@ from skyledger.software.records import (
     Record,
     format_name,
     is_own_name,
+    normalize_own_name,
 )
 
 Source = TypeVar("Source")
@@ -132,7 +133,7 @@ def select_own_contents(record: Record) -> Facts:
         return label == PIPELINE_LABEL and relative_path.partition("/")[0] in packages
 
     return {
-        ("content", name.replace(PACKAGE_LABEL, PIPELINE_LABEL, 1)): value
+        ("content", normalize_own_name(name)): value
         for (aspect, name), value in record.facts.items()
         if is_own_name(name)
         and (aspect == "content" or (aspect, value) == ("type", ABSENT))

@@ -7,6 +7,7 @@
 | `names`, `pth_files`, `distributions` | A directory | All its entries, or those that Python used |
 | `module` | A directory and a module's name | The entries that Python could import |
 | `role` | A path | `program NAME`, `library NAME` or `module NAME` |
+| `written` | One of the pipeline's own files, which the attempt created | Empty |
 | `variable` | `env.NAME` | A keyed hash |
 | `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |
 | `environment` | `environment` | The operator's declaration |
@@ -16,6 +17,7 @@
 import hashlib
 import json
 import os
+import re
 import zlib
 from collections.abc import Mapping
 from functools import cached_property
@@ -34,6 +36,7 @@ OWN_LABELS = (PIPELINE_LABEL, PACKAGE_LABEL)
 ABSENT = "absent"
 ENVIRONMENT_KEY = ("environment", "environment")
 UNOBSERVED_KEY = ("unobserved", "environment")
+_EXTENSION_MODULE = re.compile(r"\.(?:cpython-[\w-]+|abi3)\.so\Z")  # Each site may build its own.
 
 
 class Record:
@@ -140,7 +143,12 @@ def build_overflow_record(cause: str) -> Record:
 
 def is_own_name(name: str) -> bool:
     """Whether `name` is one of the pipeline's own files, which every site must have in one version."""
-    return name.startswith(OWN_LABELS) and "/../" not in name
+    return name.startswith(OWN_LABELS) and "/../" not in name and not _EXTENSION_MODULE.search(name)
+
+
+def normalize_own_name(name: str) -> str:
+    """Return one name for a package's file, whether a site has installed it or has it in the directory."""
+    return name.replace(PACKAGE_LABEL, PIPELINE_LABEL, 1)
 
 
 def format_name(name: str) -> str:

@@ -41,7 +41,7 @@ def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iter
         if aspect == "unchecked":
             if not context.find_unchecked_pattern(name):
                 yield name, "is no longer in unchecked_inputs"
-        elif aspect in ("role", "environment", "unobserved") or _is_excluded(name, context):
+        elif aspect in ("role", "written", "environment", "unobserved") or _is_excluded(name, context):
             continue
         elif aspect in PATH_ASPECTS:
             paths.append((name, aspect, value))

@@ -1,0 +1,161 @@
+"""Compares what a worker's attempts read with `submit`'s record of the pipeline's own files."""
+
+import contextlib
+import importlib.util
+import os
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+from cachetools import LRUCache
+
+from skyledger.pipeline.packages import find_installed_packages
+from skyledger.pipeline.submission import (
+    MAX_ENTRY_COUNT,
+    MAX_FILE_BYTES,
+    OMITTED_ASPECT,
+    OVER_LIMIT,
+    is_hidden,
+)
+from skyledger.software.digests import FileHasher
+from skyledger.software.evaluation import decode_listing, encode_module_entries
+from skyledger.software.records import (
+    ABSENT,
+    PIPELINE_LABEL,
+    Record,
+    format_name,
+    is_own_name,
+    normalize_own_name,
+)
+from skyledger.specs.pipeline import PipelineSpec
+from skyledger.system.file_versions import FileVersion, read_file_version
+
+MAX_CACHED_RESULT_COUNT = 1024
+_MISSING, _EXTRA, _DIFFERENT = "is missing on this worker", "was not submitted", "has other contents"
+
+
+class OwnFiles:
+    """It is thread-safe. A version from before cluster version 5 has no record, and matches any files."""
+
+    def __init__(self, spec: PipelineSpec, directory: Path | None) -> None:
+        self._version = spec.version
+        self._directory = directory
+        self._packages = {path.name: path for path in find_installed_packages(spec, directory)}
+        self._has_record = bool(spec.submitted_files)
+        facts = Record.decode(spec.submitted_files).facts if self._has_record else {}
+        # An installed package sorts first, and is the copy that jobs import.
+        items = sorted(facts.items(), reverse=True)
+        self._digests = {
+            normalize_own_name(name): value for (aspect, name), value in items if aspect == "content"
+        }
+        self._omissions = {
+            normalize_own_name(name): value for (aspect, name), value in items if aspect == OMITTED_ASPECT
+        }
+        self._entries: dict[str, set[str]] = defaultdict(set)  # Of each directory with a submitted file.
+        for name in self._digests:
+            while "/" in name:
+                name, _, entry = name.rpartition("/")
+                self._entries[name].add(entry)
+        self._lock = threading.Lock()
+        self._results: LRUCache[str, str | None] = LRUCache(MAX_CACHED_RESULT_COUNT)  # By a record's digest.
+        self._verified_versions: dict[str, FileVersion] = {}
+
+    def find_contradiction(self, record: Record) -> str | None:
+        """Blocks. Return a message. An unobserved attempt may have read any file, so all must match."""
+        if not self._has_record:
+            return None
+        with self._lock:
+            if record.unobserved_cause is not None:
+                return self._format_problem(self._compare_all_files())
+            if record.digest not in self._results:
+                self._results[record.digest] = self._format_problem(self._compare_facts(record))
+            return self._results[record.digest]
+
+    def remove_stale_bytecode(self) -> None:
+        """Python compares whole seconds, so it would use old bytecode after a quick edit of equal size."""
+        for name in self._digests:
+            if name.endswith(".py") and (source := self._locate_file(name)):
+                bytecode = Path(importlib.util.cache_from_source(str(source)))
+                with contextlib.suppress(OSError):
+                    if bytecode.stat().st_mtime_ns <= source.stat().st_ctime_ns:
+                        bytecode.unlink()
+
+    def _compare_facts(self, record: Record) -> Iterator[tuple[str, str]]:
+        for (aspect, recorded_name), value in record.facts.items():
+            if not is_own_name(recorded_name) or ("written", recorded_name) in record.facts:
+                continue
+            name = normalize_own_name(recorded_name)
+            if aspect in ("content", "type") and value == ABSENT:
+                # An importer may miss a package in the directory, and then find the installed one.
+                if (name in self._digests or name in self._entries) and not self._is_shadowed(recorded_name):
+                    yield name, _MISSING
+            elif aspect == "content" and name in self._digests:
+                if value != self._digests[name]:
+                    yield name, _DIFFERENT
+            elif aspect == "content" or (aspect == "type" and value in ("file", "executable")):
+                if name not in self._digests and not self._is_omitted(name):
+                    yield name, _EXTRA
+            elif aspect in ("names", "module") and not self._is_shadowed(recorded_name):
+                yield from ((item, _MISSING) for item in self._list_missing_entries(aspect, name, value))
+
+    def _list_missing_entries(self, aspect: str, name: str, value: str) -> list[str]:
+        if aspect == "names":
+            directory, expected, entries = name, self._entries.get(name, set()), decode_listing(value)
+        else:
+            directory, _, module_name = name.rpartition("/")
+            expected = set(encode_module_entries(module_name, self._entries.get(directory, ())).split("/"))
+            entries = frozenset(("", *value.split("/")))
+        names = [] if entries is None else [f"{directory}/{entry}" for entry in sorted(expected - entries)]
+        return [item for item in names if not self._is_package(item)]
+
+    def _compare_all_files(self) -> Iterator[tuple[str, str]]:
+        for name, reason in self._omissions.items():
+            if reason == OVER_LIMIT and self._locate_file(name):
+                limits = f"{MAX_ENTRY_COUNT:,} files, or {MAX_FILE_BYTES >> 20} MiB without observe = false"
+                yield name, f"must match for unobserved jobs, but exceeds submit's limit of {limits}"
+        hasher = None
+        for name, digest in self._digests.items():
+            if not (path := self._locate_file(name)):
+                continue
+            if version := self._verified_versions.get(name):
+                if read_file_version(path) != version:
+                    yield name, "was rewritten, removed or hard-linked while unobserved jobs ran"
+                continue
+            try:
+                file = (hasher := hasher or FileHasher()).hash_file(str(path))
+            except OSError as error:
+                yield (
+                    name,
+                    _MISSING if isinstance(error, FileNotFoundError) else f"is unreadable ({error.strerror})",
+                )
+                continue
+            if file.digest == digest:
+                self._verified_versions[name] = file.version
+            else:
+                yield name, _DIFFERENT
+
+    def _format_problem(self, problems: Iterator[tuple[str, str]]) -> str | None:
+        for name, problem in problems:
+            return format_name(
+                f"the pipeline's file {self._locate_file(name) or name} {problem}; install the files of "
+                f"pipeline version {self._version!r}, or submit another version. If results do not depend "
+                f"on it, list {name} in unchecked_inputs"
+            )
+        return None
+
+    def _locate_file(self, name: str) -> Path | None:
+        """A worker needs no pipeline directory if its functions are installed."""
+        top_name, *other_names = name.removeprefix(PIPELINE_LABEL).lstrip("/").split("/")
+        root = self._packages.get(top_name) or (self._directory and self._directory / top_name)
+        return root and root.joinpath(*other_names)
+
+    def _is_package(self, name: str) -> bool:
+        return os.path.dirname(name) == PIPELINE_LABEL and os.path.basename(name) in self._packages
+
+    def _is_shadowed(self, recorded_name: str) -> bool:
+        label, _, relative_path = recorded_name.partition("/")
+        return label == PIPELINE_LABEL and relative_path.partition("/")[0] in self._packages
+
+    def _is_omitted(self, name: str) -> bool:
+        return is_hidden(name) or any(str(item) in self._omissions for item in (name, *Path(name).parents))

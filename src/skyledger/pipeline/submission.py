@@ -1,0 +1,129 @@
+"""Builds `submit`'s record of the campaign's directory and of the functions' packages. It parses no code.
+
+Beside a `content` fact for each file, it has an `omitted` fact for each path that it does not describe.
+Workers still record such a file if a job reads it, and a release compares it between sites.
+"""
+
+import os
+import tomllib
+from collections import deque
+from itertools import islice
+from pathlib import Path
+
+from skyledger.pipeline.packages import find_installed_packages
+from skyledger.software.context import Context, build_roots
+from skyledger.software.digests import FileHasher
+from skyledger.software.evaluation import BYTECODE_DIRECTORY
+from skyledger.software.records import PIPELINE_LABEL, Facts, Record, is_own_name
+from skyledger.specs.pipeline import PipelineSpec
+
+MAX_ENTRY_COUNT = 5_000  # The record is part of the plan, and of each worker's first poll reply.
+MAX_FILE_BYTES = 64 << 20
+MAX_TOTAL_BYTES = 1 << 30
+OMITTED_ASPECT = "omitted"
+OVER_LIMIT = "over the limit"
+# A directory with one of these is a run's output, a release, a cluster's or a node's, or an environment.
+_MARKER_NAMES = frozenset(
+    (".skyledger-run", "release.json", "cluster.toml", "stamp", "pyvenv.cfg", "conda-meta")
+)
+_LOG_SUFFIXES = (".log", ".out", ".err")
+
+
+def record_submitted_files(spec: PipelineSpec, directory: Path) -> bytes:
+    """Blocks. Return `PipelineSpec.submitted_files`."""
+    if all(stage.is_synthetic for stage in spec.stages.values()):
+        return b""
+    roots = build_roots(directory, {}, find_installed_packages(spec, directory))
+    own_roots = {label: root for label, root in roots.items() if is_own_name(label)}
+    return Record(_DirectoryWalk(spec, own_roots).collect_facts()).encode()
+
+
+def is_hidden(name: str) -> bool:
+    """Hidden files and bytecode vary by machine, and a digest could disclose a password in `.env`."""
+    return "/." in name or f"/{BYTECODE_DIRECTORY}/" in f"{name}/"
+
+
+class _DirectoryWalk:
+    """It is breadth-first, so that a large tree of data does not displace the code beside it."""
+
+    def __init__(self, spec: PipelineSpec, roots: dict[str, str]) -> None:
+        stages = [stage for stage in spec.stages.values() if not stage.is_synthetic]
+        # Nothing else identifies the files of an unobserved stage, so only the operator can exempt one.
+        unobserved_stages = [stage for stage in stages if not stage.is_observable]
+        self._is_exhaustive = bool(unobserved_stages)
+        self._contexts = [
+            Context(roots, {}, unchecked=item.unchecked_inputs) for item in unobserved_stages or stages
+        ]
+        self._pending = deque((label, Path(root), frozenset[Path]()) for label, root in sorted(roots.items()))
+        self._hasher = FileHasher()
+        self._facts: Facts = {}
+        self._campaign_paths: set[Path] = set()
+        self._entry_count = self._byte_count = 0
+
+    def collect_facts(self) -> Facts:
+        while self._pending:
+            name, path, ancestors = self._pending.popleft()
+            try:
+                reason = self._visit_path(name, path, ancestors)
+            except OSError:
+                reason = "unreadable"
+            if reason:
+                self._facts[OMITTED_ASPECT, name] = reason
+        return self._facts
+
+    def _visit_path(self, name: str, path: Path, ancestors: frozenset[Path]) -> str | None:
+        """Return why `path` is omitted."""
+        if all(context.find_unchecked_pattern(name) for context in self._contexts):
+            return "unchecked"
+        if path.is_dir():
+            return self._add_directory(name, path, ancestors)
+        if path.resolve() in self._campaign_paths or _is_own_output(status := path.stat()):
+            return "not part of the pipeline"
+        if not self._is_exhaustive:
+            if name.endswith(_LOG_SUFFIXES):
+                return "a log"
+            if status.st_size > min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count):
+                return OVER_LIMIT
+        self._byte_count += status.st_size
+        self._facts["content", name] = self._hasher.hash_file(str(path)).digest
+        return None
+
+    def _add_directory(self, name: str, path: Path, ancestors: frozenset[Path]) -> str | None:
+        if (real_path := path.resolve()) in ancestors:
+            return "a cycle of links"
+        if ancestors and any(os.path.lexists(path / marker) for marker in _MARKER_NAMES):
+            return "not part of the pipeline"
+        remaining_count = MAX_ENTRY_COUNT - self._entry_count
+        with os.scandir(path) as entries:
+            visible_names = (entry.name for entry in entries if not is_hidden(f"/{entry.name}"))
+            entry_names = sorted(islice(visible_names, remaining_count + 1))
+        if len(entry_names) > remaining_count:
+            return OVER_LIMIT
+        self._entry_count += len(entry_names)
+        for entry_name in entry_names:
+            if entry_name.endswith(".toml") and name.startswith(PIPELINE_LABEL):
+                self._campaign_paths.update(_list_campaign_paths(path / entry_name))
+            if is_own_name(child_name := f"{name}/{entry_name}"):
+                self._pending.append((child_name, path / entry_name, ancestors | {real_path}))
+        return None
+
+
+def _list_campaign_paths(path: Path) -> list[Path]:
+    """Return `path` if it is a cluster file, or a campaign file with its tables, which the plan has."""
+    try:
+        document = tomllib.loads(path.read_text("utf-8-sig")) if path.is_file() else {}
+    except (OSError, ValueError):
+        return []
+    if not (path.name == "cluster.toml" or {"pipeline", "exposures"} <= document.keys()):
+        return []
+    sections = (document.get(key) for key in ("exposures", "camera"))
+    names = [section.get("path") for section in sections if isinstance(section, dict)]
+    return [path.resolve(), *((path.parent / name).resolve() for name in names if isinstance(name, str))]
+
+
+def _is_own_output(status: os.stat_result) -> bool:
+    """Whether this process's stdout or stderr is redirected to the file."""
+    return any(
+        os.path.exists(path) and os.path.samestat(status, os.stat(path))
+        for path in ("/dev/fd/1", "/dev/fd/2")
+    )
