@@ -167,6 +167,7 @@ def test_reference_point_is_not_taken_for_the_centre(load_rows):
         ({"fov_arcmin": 20}, {"fov_arcmin": 30}),
         ({"fov_radius": 0.17}, {"fov_radius": 0.25}),
         ({"width_deg": 0.15, "height_deg": 0.3}, {"width_deg": 0.3, "height_deg": 0.3}),
+        ({"ra_size": 0.15, "dec_size": 0.3}, {"ra_size": 0.3, "dec_size": 0.15}),
         (PIXELS | {"pixscale": 0.27}, PIXELS | {"pixscale": 0.54}),
         ({"s_region": "BOX ICRS 0.05 62 0.15 0.3"}, {"s_region": "BOX ICRS 0.05 62 0.3 0.15"}),
         ({"s_region": "CIRCLE 0.05 62 0.075"}, {"s_region": "CIRCLE 0.05 62 0.15"}),
@@ -186,6 +187,8 @@ def test_stated_size_must_fit_the_detector(load_rows, fitting, exceeding):
 def test_unsupported_region_is_refused_despite_a_camera(load_rows):
     with pytest.raises(InputError, match=r"s_region .*'galactic'.*exposures\.unchecked_columns"):
         load_rows([{"s_region": "CIRCLE GALACTIC 10 0 1"}])
+    with pytest.raises(InputError, match=r"coverage = .* unsupported"):
+        load_rows([{"coverage": "5/100-103"}])
     with pytest.raises(InputError, match="unchecked_columns has 'region'"):
         load_rows([{"s_region": "CIRCLE GALACTIC 10 0 1"}], unchecked=["region"])
 
@@ -217,6 +220,23 @@ def test_angle_of_unknown_convention_is_refused_unless_an_outline_shows_its_effe
     with pytest.raises(InputError, match=rf"'{name}' .* exposures\.columns\.rotation"):
         load_rows([{name: 90}])
     load_rows([{name: 90} | OUTLINES["obscore"](build_wcs(0))])
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        {"cdelt1": -PIXEL_DEG, "cdelt2": PIXEL_DEG} | PIXELS,
+        {"cd1_1": -PIXEL_DEG, "cd2_2": PIXEL_DEG} | PIXELS,
+        {"s_region": "BOX 0.05 62 0.15 0.3"},
+    ],
+)
+def test_size_without_an_orientation_does_not_settle_an_angle(load_rows, row):
+    with pytest.raises(InputError, match=r"'PA' .* exposures\.columns\.rotation"):
+        load_rows([row | {"PA": 40}])
+    if "s_region" not in row:
+        assert load_rows([row | {"PA": 40}], rotation="PA").camera.margin == 0
+        with pytest.raises(InputError, match="naxis1"):
+            load_rows([row | {"naxis1": HEIGHT}])
 
 
 def test_unrelated_columns_are_not_geometry(load_rows):

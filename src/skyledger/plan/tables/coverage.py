@@ -45,8 +45,8 @@ def fit_single_detector(
 
     Without `has_size`, the camera of `layout` is a placeholder.
     """
-    for wcs in statements:
-        if layout.has_rotation or layout.is_north_up or not isinstance(wcs, LinearWcs) or not wcs.has_size:
+    for wcs in (item for item in statements if isinstance(item, LinearWcs)):
+        if layout.has_rotation or layout.is_north_up or not (wcs.has_size and wcs.has_orientation):
             continue
         pointings = replace(
             layout.pointings,

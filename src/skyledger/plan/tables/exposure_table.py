@@ -198,7 +198,8 @@ def _check_orientation_names(
         return
     checked_names = coverage.list_names(statements)
     names = [name for name in selection.find_orientation_names(table, config) if name not in checked_names]
-    if names and np.isnan(coverage.measure_outlines(statements, layout)).any():
+    oriented = [item for item in statements if isinstance(item, Outline | LinearWcs) and item.has_orientation]
+    if names and np.isnan(coverage.measure_outlines(oriented, layout)).any():
         raise _build_rotation_error(table, names)
 
 

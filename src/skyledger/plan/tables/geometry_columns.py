@@ -30,7 +30,8 @@ from skyledger.tables.columns import Column, Table, clean_value, normalize_name,
 _UNIT = r"(?:deg(?:rees?)?|rad(?:ians?)?|arcmin|arcsec|j2000|icrs)?"
 _PIXELS = r"(?:pix(?:els)?|px)?"
 _OWNER = r"(?:image|img|ccd|det(?:ector)?|chip|field|frame)?"
-_REGION = r".*(region|footprint|poly|stcs?|bounds|coverage|outline|vertices|corners|shape|fov).*"
+_REGION = r"(?!.*(psf|coef|sip|distort)).*(region|footprint|poly|stcs?|bounds|coverage|outline"
+_REGION += r"|vertices|corners|shape|fov).*"
 _RA, _DEC = r"ra(?:j2000)?", r"de(?:cl?)?(?:j2000)?"
 _VERTEX = r"(?:c|cor|corn|corners?|crn|v|vert|vertex|vertices)"
 _LABEL = r"(?:\d|[ulbt][lr]|[ns][ew]|(?:upper|lower|top|bottom)(?:left|right)|min|max)"
@@ -51,13 +52,18 @@ _ARRAYS = {
     "size": (
         *(
             rf"(naxis{number}|sxel{number}|positiondimensionnaxis{number}|image{word[0]}|n{lines}s?"
-            rf"|{_OWNER}({word}|n(pix)?{axis}|{axis}(size|dim)|(size|dim|fov){axis}|fov{word})){_PIXELS}{_UNIT}"
-            for number, axis, word, lines in ((1, "x", "width", "col"), (2, "y", "height", "row"))
+            rf"|{_OWNER}({word}|n(pix)?{axis}|{axis}(size|dim)|(size|dim|fov){axis}|fov{word})"
+            rf"|{angle}(size|width|height|extent)|(size|width|height|extent|fov){angle}){_PIXELS}{_UNIT}"
+            for number, axis, word, lines, angle in (
+                (1, "x", "width", "col", "ra"),
+                (2, "y", "height", "row", "dec"),
+            )
         ),
         r"(image)?naxis|(image|pixel)size",
     ),
 }
 _SCALE = rf"(s?pix(el)?scale?(mean|[12xy])?|secpix[12]?|positionsamplesize){_UNIT}"
+_SCALE += r"|(pix(el)?size|(plate)?scale)arcsec"
 _DIAMETER = rf"(s?fov|fieldofview|(fov|field)(size|diam(eter)?)|positionboundssize){_UNIT}"
 _RADIUS = rf"(fov|field)radius{_UNIT}"
 _PATTERNS = (_REGION, _COORDINATE, _SCALE, _DIAMETER, _RADIUS, *sum(_ARRAYS.values(), ()))
@@ -117,7 +123,8 @@ def read_region(table: Table, column: Column, *, may_rotate_box: bool = False) -
     regions = table.parse_column(column, partial(parse_region, may_rotate_box=may_rotate_box), list[Disc]())
     rows = np.repeat(np.arange(len(regions)), list(map(len, regions)))
     ra, dec, radii = np.reshape([disc for region in regions for disc in region], (-1, 3)).T
-    return Outline((column.name,), rows, _convert_to_vectors(ra, dec), np.radians(radii))
+    has_box = any(isinstance(value, str) and "box" in value.lower() for value in column.values)
+    return Outline((column.name,), rows, _convert_to_vectors(ra, dec), np.radians(radii), not has_box)
 
 
 def _convert_to_vectors(ra: FloatArray, dec: FloatArray) -> FloatArray:
@@ -212,19 +219,21 @@ def _read_pixel_grid(table: Table) -> Iterator[Statement]:
             ]
         )
 
-    is_angular = [item is not None and _has_angular_unit(item) for item in columns["size"]]
     has_matrix = list_names("cd", "cdelt") or sum(map(bool, columns["pc"])) > 1
-    if all(is_angular):
-        yield Sides(list_names("size"), np.radians(read_values("size", "deg")))
+    has_scale = bool(has_matrix or list_names("scale"))
+    if all(item and _is_angle(table, item, has_scale) for item in columns["size"]):
+        yield Sides(list_names("size"), np.radians(read_values("size", "deg")), is_in_pixels=False)
         columns["size"] = [None, None]
-    elif not (all(columns["size"]) and (has_matrix or list_names("scale"))):
+    elif not (all(columns["size"]) and has_scale):
         columns["size"] = [None, None]
-    if not (has_matrix or list_names("size")):
+    # A table may have only the columns of the scale, and give the orientation in another way.
+    has_orientation = any((*columns["cd"][1:3], *columns["pc"][1:3], *columns["crota"]))
+    if not (list_names("size") or (has_matrix and has_orientation)):
         return
     pixel_counts = read_values("size")
     scale = np.abs(read_values("scale", "arcsec")[0]) / 3600 if list_names("size") else np.nan
-    if not (has_matrix or list_names("crota")):
-        yield Sides(list_names("size", "scale"), np.radians(pixel_counts * scale))
+    if not (has_matrix or has_orientation):
+        yield Sides(list_names("size", "scale"), np.radians(pixel_counts * scale), is_in_pixels=True)
         return
     increments = read_values("cdelt", "deg") if has_matrix else np.outer([-1, 1], scale)
     steps = _compute_steps(
@@ -238,11 +247,16 @@ def _read_pixel_grid(table: Table) -> Iterator[Statement]:
     # CRVAL alone does not say where in the image it is.
     axes[:, :, np.isnan(ra + dec + reference_pixels.sum(axis=0))] = np.nan
     names = list_names("cd", "pc", "cdelt", "crota", "crpix", "crval", "size")
-    yield LinearWcs(names, steps * (math.pi / 180), pixel_counts, reference_pixels, axes)
+    yield LinearWcs(names, steps * (math.pi / 180), pixel_counts, reference_pixels, axes, has_orientation)
 
 
-def _has_angular_unit(column: Column) -> bool:
-    return bool(re.match("deg|rad|arc|mas|°", column.unit) or "fov" in column.name.lower())
+def _is_angle(table: Table, size: Column, has_scale: bool) -> bool:
+    """Without a unit, a size with a fraction is taken for degrees, since it is no number of pixels."""
+    if re.match("deg|rad|arc|mas|°", size.unit) or "fov" in size.name.lower():
+        return True
+    if has_scale or size.unit or not isinstance(first := _get_first_value(size), str | float):
+        return False
+    return bool(re.fullmatch(r"\d?[.,]\d+", str(first)) and (_read_numbers(table, size) % 1 > 0).any())
 
 
 def _compute_steps(cd: FloatArray, pc: FloatArray, increments: FloatArray, crota: FloatArray) -> Any:

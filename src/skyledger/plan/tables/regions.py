@@ -19,20 +19,26 @@ _IGNORED_WORDS = frozenset(
     | {"geocenter", "barycenter", "heliocenter", "topocenter", "unknownrefpos"}
 )
 _FIRST_WORDS = _SHAPES | _IGNORED_WORDS | {"ellipse", "convex", "difference", "not", "moc", "galactic", "fk4"}
+_FIRST_WORDS |= {"multipolygon", "convexpolygon"}  # WKT, and Rubin's sphgeom.
+_MOC = re.compile(r"\d\d?/\s*\d+[-, ][-\d,/\s]+")
 _RANGE_STEPS = 8
 
 
 def is_region(value: Any) -> bool:
     """Return whether `value` is meant as a shape, even one that `parse_region` refuses."""
+    if _MOC.fullmatch(str(value)):
+        return True
     tokens = _TOKEN.findall(str(value).lower())
     words = [word for _, word in tokens if word]
-    return len(tokens) - len(words) >= 3 and (words[0] in _FIRST_WORDS if words else not _is_label(value))
+    return len(tokens) - len(words) >= 3 and (
+        words[0] in _FIRST_WORDS if words else _is_dali_shape(str(value))
+    )
 
 
-def _is_label(value: Any) -> bool:
-    """As in "12-3-4", a label's numbers have no separator. Pixel bounds are integers, or too few."""
-    texts = re.findall(r"[^\s,()\[\]{}<>]+", str(value))
-    return not (len(texts) == 3 or len(texts) >= 6) or "." not in str(value)
+def _is_dali_shape(text: str) -> bool:
+    """A circle has three numbers, and a polygon six or more. Unlike pixel bounds, they have fractions."""
+    number_count = len(re.findall(r"[^\s,()\[\]{}<>]+", text))
+    return (number_count == 3 or number_count >= 6) and "." in text
 
 
 def parse_region(value: Any, *, may_rotate_box: bool = False) -> list[Disc]:

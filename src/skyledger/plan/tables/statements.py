@@ -84,6 +84,7 @@ class Outline:
     rows: IntArray  # Of each disc.
     vectors: FloatArray
     radii: FloatArray
+    has_orientation: bool = True  # False for a box, which another column may rotate.
 
     def measure_excess(self, layout: Layout) -> FloatArray:
         offsets = layout.project_vectors(self.vectors, self.rows)
@@ -131,6 +132,7 @@ class LinearWcs:
     pixel_counts: FloatArray  # With the shape (2, row). NaN also if `steps` have no scale.
     reference_pixels: FloatArray  # Likewise.
     reference_axes: FloatArray  # East, north and the position of CRVAL, with the shape (3, 3, row).
+    has_orientation: bool  # If False, `steps` are in the camera frame, as for CDELT without CROTA.
 
     @property
     def has_size(self) -> bool:
@@ -150,8 +152,9 @@ class LinearWcs:
     def _compute_corners(self, layout: Layout) -> Offsets:
         """Without CRVAL, the reference point is the row's position, and without CRPIX the image's centre."""
         turn = np.exp(1j * layout.rotation)  # From the sky to the camera frame.
-        shift = np.nan_to_num((((self.pixel_counts + 1) / 2 - self.reference_pixels) * self.steps).sum(0))
-        x_half, y_half = self.steps * self.pixel_counts / 2
+        steps = self.steps if self.has_orientation else self.steps / turn
+        shift = np.nan_to_num((((self.pixel_counts + 1) / 2 - self.reference_pixels) * steps).sum(0))
+        x_half, y_half = steps * self.pixel_counts / 2
         sky = shift + np.array([-x_half - y_half, x_half - y_half, x_half + y_half, y_half - x_half])
         east, north, origin = self.reference_axes[:, :, None]
         rows, center = np.arange(len(turn)), layout.corners.mean(axis=0)
@@ -212,12 +215,13 @@ class Sides:
 
     names: tuple[str, ...]
     sides: FloatArray  # With the shape (2, row).
+    is_in_pixels: bool
 
     def measure_excess(self, layout: Layout) -> FloatArray:
         planned = np.ptp([layout.corners.real, layout.corners.imag], axis=1)
         excess, transposed = ((sides - planned).max(axis=0) / 2 for sides in (self.sides, self.sides[::-1]))
-        # Only a single detector's own rotation says which side is along +y.
-        is_oriented = layout.has_rotation and layout.camera.detector_count == 1
+        # Only a single detector's own rotation says which pixel axis is along +y.
+        is_oriented = (layout.has_rotation or not self.is_in_pixels) and layout.camera.detector_count == 1
         return np.asarray(excess if is_oriented else np.minimum(excess, transposed))
 
 
