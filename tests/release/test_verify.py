@@ -123,7 +123,10 @@ def test_files_of_another_parquet_writer_are_compared_by_value(release_copy, mon
     path = find_largest_file(release_copy, "margins/catalog/dataset/*/*/*")
     changed = parquet.encode_table(pq.ParquetFile(path).read()[1:])
     monkeypatch.setattr(parquet, "get_writer_id", lambda: "another build")
-    monkeypatch.setattr(parquet, "choose_encodings", lambda schema: None)
+    encode_table = parquet.encode_table
+    monkeypatch.setattr(
+        parquet, "encode_table", lambda *args, **keys: encode_table(*args, **keys | {"is_plain": False})
+    )
     assert verify_release(release_copy).problems == []
     path.write_bytes(changed)
     assert_tampering_detected(release_copy)

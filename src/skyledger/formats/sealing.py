@@ -15,6 +15,7 @@ from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode
 from skyledger.formats.external import build_external_columns
 from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, RECORDS_KEY, ManifestHeader, format_pack_column
 from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
+from skyledger.formats.numeric_types import is_numeric
 from skyledger.formats.reused_rows import REUSED_FROM, SourceRows, count_versions, insert_reused_rows
 from skyledger.formats.rows_header import get_output_kinds
 from skyledger.formats.software import select_named_records
@@ -189,17 +190,14 @@ def _build_output_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) ->
 
 def _write_parquet(table: pa.Table, header: ManifestHeader, records: Sequence[FileRef]) -> bytes:
     strings = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
-    encodings = {
-        field.name: "DELTA_BINARY_PACKED" for field in table.schema if pa.types.is_integer(field.type)
-    }
-    encodings["finished_at"] = "BYTE_STREAM_SPLIT"
+    # Only plain numbers are readable everywhere (journal/parquet-encodings.md). Digests do not compress.
+    numbers = [field.name for field in table.schema if is_numeric(field.type)]
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(
         sink,
         table.schema,
         use_dictionary=strings,
-        column_encoding=encodings,
-        compression={"finished_at": "zstd", "duration_s": "zstd"},
+        compression=dict.fromkeys(numbers, "zstd"),
         write_statistics=False,
         store_schema=False,
     ) as writer:

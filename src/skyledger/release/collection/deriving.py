@@ -69,7 +69,7 @@ class TableDeriver:
             rows = _concatenate_rows(map(self._decode_leaf, contents))
             if self._table.is_partition_file[leaves[0]]:
                 return rows, contents[0]
-            return rows, parquet.encode_table(rows, statistics_columns=self._table.statistics_columns)
+            return rows, _encode_rows(self._table, rows, self._table.statistics_columns)
 
         return await asyncio.to_thread(merge_leaves)
 
@@ -92,7 +92,7 @@ class TableDeriver:
             missing = [leaf for leaf in batch if leaf not in self._borders]
             contents = dict(zip(missing, await self._read_leaves(table, missing), strict=True))
             await asyncio.to_thread(select_rows, batch, contents)
-        return await asyncio.to_thread(parquet.encode_table, _concatenate_rows(selections))
+        return await asyncio.to_thread(_encode_rows, table, _concatenate_rows(selections))
 
     async def write_partitions(self, partitions: Iterable[int], write_file: FileSink) -> PartitionSummaries:
         """Write those that are not simply a leaf, and summarize all."""
@@ -151,11 +151,16 @@ def merge_summaries(
         return {}
     directory = hats.format_table_directory(table.name)
     rows = pa.concat_tables(summary.statistics for summary in summaries)
-    files = {f"{directory}/{STATISTICS_NAME}": parquet.encode_table(rows)}
+    files = {f"{directory}/{STATISTICS_NAME}": _encode_rows(table, rows)}
     footers = [footer for summary in summaries for footer in summary.footers]
     if footers and (metadata := merge_footers(table, footers)):
         files[f"{directory}/{METADATA_NAME}"] = metadata
     return files
+
+
+def _encode_rows(table: Table, rows: pa.Table, statistics_columns: list[str] | None = None) -> bytes:
+    is_plain = table.settings.has_plain_encoding
+    return parquet.encode_table(rows, statistics_columns=statistics_columns, is_plain=is_plain)
 
 
 def _format_cell_path(directory: str, cell: Cell) -> str:

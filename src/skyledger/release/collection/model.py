@@ -34,11 +34,13 @@ class CollectionSettings(StoredMap, frozen=True):
     margin_arcsec: float = 0.0
     max_partition_bytes: int = 0
     tables: tuple[str, ...] = ()
-    converted_tables: tuple[str, ...] = ()  # The tables whose leaves have several schemas.
+    converted_tables: tuple[str, ...] = ()  # Their leaves have several schemas, or an earlier encoding.
     # The file name suffixes of the other published outputs. The default is ".bin".
     output_suffixes: dict[str, str] = {}
     has_uniform_statistics: bool = False  # True from release format 4. See `Table.statistics_columns`.
     has_empty_margins: bool = False  # True from release format 4: a table without rows has a margin too.
+    # True from release format 5. Spark and fastparquet cannot decode the encodings of earlier derived files.
+    has_plain_encoding: bool = False
 
     def format_output_path(self, name: str, patch: int) -> str:
         """Return the path of a published output, unless it is a leaf in an archive."""
@@ -178,7 +180,7 @@ def is_collection_document(path: str) -> bool:
 def encode_leaf_index(leaves: Records) -> bytes:
     sink = pa.BufferOutputStream()
     table = pa.table({name: convert_to_arrow(leaves[name]) for name in LEAF_DTYPE.names or ()})
-    pq.write_table(table, sink, use_dictionary=False, column_encoding="DELTA_BINARY_PACKED")
+    pq.write_table(table, sink, use_dictionary=False, compression="zstd")
     return bytes(sink.getvalue())
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import choose_encodings
+from skyledger.formats.catalog import ADDED_COLUMNS
 from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.leaf_columns import remove_extension_types
 
@@ -27,15 +27,19 @@ _FLOAT_LIMITS = {"FLOAT": float(np.finfo("f4").max), "DOUBLE": float(np.finfo("f
 
 
 def encode_table(
-    table: pa.Table, writer_id: str | None = None, *, statistics_columns: list[str] | None = None
+    table: pa.Table,
+    writer_id: str | None = None,
+    *,
+    statistics_columns: list[str] | None = None,
+    is_plain: bool = True,
 ) -> bytes:
-    """By default, every column has statistics."""
+    """By default, every column has statistics. See `CollectionSettings.has_plain_encoding`."""
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(
         sink,
         table.schema,
         use_dictionary=False,
-        column_encoding=choose_encodings(table.schema),
+        column_encoding=None if is_plain else _choose_earlier_encodings(table.schema),
         compression="zstd",
         write_statistics=statistics_columns or True,
         store_schema=False,
@@ -44,6 +48,11 @@ def encode_table(
             writer.write_table(part, row_group_size=_GROUP_ROWS)
         writer.add_key_value_metadata({WRITER_KEY: writer_id or get_writer_id()})
     return bytes(sink.getvalue())
+
+
+def _choose_earlier_encodings(schema: pa.Schema) -> dict[str, str]:
+    floats = (field.name for field in schema if pa.types.is_floating(field.type))
+    return dict.fromkeys(ADDED_COLUMNS, "DELTA_BINARY_PACKED") | dict.fromkeys(floats, "BYTE_STREAM_SPLIT")
 
 
 @functools.cache
