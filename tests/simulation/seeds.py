@@ -17,6 +17,7 @@ from tests.simulation.machine_faults import MachineFaults
 from tests.simulation.operations import RandomOperator
 from tests.simulation.overload import Bottleneck, Overload, PowerLoss, run_overload
 from tests.simulation.pipeline import build_conflicting_columns
+from tests.simulation.read_faults import ReadFaults
 from tests.simulation.settings import SITES, Settings
 from tests.simulation.successors import RandomSuccession
 
@@ -216,6 +217,7 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
     link_injector = FaultInjector(cluster, link_random := Random(f"node-links-{cluster.settings.seed}"))
     await asyncio.gather(
         operate_campaign(),
+        ReadFaults(cluster).inject_faults(CAMPAIGN_WINDOW_S),
         inject_faults("campaign", random.randint(3, 14), CAMPAIGN_WINDOW_S * (4 if succession else 1)),
         *(
             link_injector.inject_fault(link_injector.cut_node_links, CAMPAIGN_WINDOW_S)

@@ -57,6 +57,28 @@ def test_site_resumes_after_read_errors_on_all_its_registry_nodes(duration_s):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    "fault",
+    [ReadFault(), ReadFault(code=None), ReadFault("list_directory", prefix="ledger")],
+    ids=["stamp", "short stamp", "blank flag"],
+)
+def test_node_that_starts_during_errors_waits(fault):
+    async def run_script(cluster):
+        await cluster.wait_for_repairs()
+        host = list_followers(cluster)[0]
+        nonce = host.node.ledger_group.nonce
+        with host.disk.fail_reads(fault):
+            host.kill()
+            host.start()
+            await asyncio.sleep(3)
+            assert not host.is_voter
+        await cluster.wait_for_repairs()
+        assert host.node.ledger_group.nonce == nonce
+
+    run_cluster(run_script, Settings(liveness_timeout_s=5.0))
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("group", ["registry", "ledger"])
 def test_status_names_a_log_with_an_unreadable_sector_until_it_is_repaired(group):
     async def run_script(cluster):

@@ -24,7 +24,6 @@ from skyledger.registry.spool_files import SpoolDirectory
 from skyledger.system.concurrency import preserve_cancellation
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor
-from skyledger.system.disk_retry import DiskRetrier
 
 logger = logging.getLogger(__name__)
 
@@ -69,7 +68,6 @@ class RegistryNode:
         site = cluster.nodes[name].site
         members = {each: cluster.list_nodes(each, Role.REGISTRY) for each in cluster.sites}
         self._disk_monitor = DiskMonitor(disk, PROBE_PATH)
-        self._retrier = DiskRetrier("the data directory")
         host: dict[str, Any] = {
             "network": network,
             "disk": self._disk_monitor.disk,
@@ -133,7 +131,7 @@ class RegistryNode:
 
         propagate_failure()
         self._disk_monitor.listeners.append(propagate_failure)
-        await self._retrier.run_call(self._rejoin_monitor.recover_state)
+        await self._rejoin_monitor.recover_state()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._disk_monitor.run())
             tasks.create_task(self._run_registry_group())
@@ -157,8 +155,9 @@ class RegistryNode:
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""
         parts = (self.registry_group, self.ledger_group, self._spool, self._rejoin_monitor)
-        causes = (self._disk_monitor.failure, self._retrier.failure, *(part.pause_cause for part in parts))
-        return next(filter(None, causes), None)
+        return self._disk_monitor.failure or next(
+            (part.pause_cause for part in parts if part.pause_cause), None
+        )
 
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
         return NodeStatus(

@@ -1,7 +1,6 @@
 """R12.10: tracks whether a restore may have removed decisions from the site's copy of the ledger."""
 
 import asyncio
-from collections.abc import Callable
 from typing import Any
 
 from skyledger.ledger.machine import LedgerMachine
@@ -10,7 +9,8 @@ from skyledger.node.stamp import write_file
 from skyledger.protocol.operator import GET_NODE_STATUS
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.machine import RegistryMachine
-from skyledger.system.disk import Disk, describe_shortage, is_disk_full, is_out_of_descriptors
+from skyledger.system.disk import Disk
+from skyledger.system.disk_retry import DiskRetrier
 
 MARKER_PREFIX = "rejoining."  # The suffix is the incarnation with which the node started blank or restored.
 POLL_INTERVAL_S = 0.25
@@ -40,7 +40,7 @@ class RejoinMonitor:
         registry: RegistryMachine,
     ) -> None:
         self.is_rejoining = True
-        self.pause_cause: str | None = None  # Why the marker cannot be written or removed.
+        self._retrier = DiskRetrier("the data directory")
         self._network = network
         self._disk = disk
         self._marker_path = format_marker_path(incarnation)
@@ -50,10 +50,15 @@ class RejoinMonitor:
         self._replica = replica
         self._registry = registry
 
-    def recover_state(self) -> None:
-        """Call before the groups run. It blocks."""
-        self._is_ledger_blank = self._ledger_group.read_blank_flag()
-        marker_paths = self._list_markers()
+    @property
+    def pause_cause(self) -> str | None:
+        """Why the markers cannot be read, written or removed."""
+        return self._retrier.failure
+
+    async def recover_state(self) -> None:
+        """Call before the groups run."""
+        self._is_ledger_blank = await self._retrier.run_call(self._ledger_group.read_blank_flag)
+        marker_paths = await self._retrier.run_call(self._list_markers)
         self.is_rejoining = self._is_ledger_blank or bool(marker_paths)
         # The restore of a site marks only the ledger's directory, but rolls back both groups.
         if self._is_ledger_blank or self._marker_path in marker_paths:
@@ -63,7 +68,7 @@ class RejoinMonitor:
     async def store_marker(self) -> None:
         """Call before the ledger's group runs, because the group clears its blank flag."""
         if self._is_ledger_blank:
-            await self._retry_disk_call(lambda: write_file(self._disk, self._marker_path, b""))
+            await self._retrier.run_call(lambda: write_file(self._disk, self._marker_path, b""))
 
     async def run(self) -> None:
         await asyncio.gather(self._wait_for_copy(), self._wait_for_peers(), self._remove_markers())
@@ -95,7 +100,7 @@ class RejoinMonitor:
 
         while self.is_rejoining or not self._registry_group.is_voter:
             await asyncio.sleep(POLL_INTERVAL_S)
-        await self._retry_disk_call(remove_files)
+        await self._retrier.run_call(remove_files)
 
     async def _wait_for_copy(self) -> None:
         """R12.4: the entry with this node's nonce follows every decision that preceded its start."""
@@ -118,17 +123,3 @@ class RejoinMonitor:
         except RpcError:
             return False
         return not status.is_rejoining
-
-    async def _retry_disk_call(self, function: Callable[[], None]) -> None:
-        """Run `function` in a thread, and repeat it while there is no free space or no free descriptor."""
-        while True:
-            try:
-                await asyncio.to_thread(function)
-            except OSError as error:
-                if not (is_disk_full(error) or is_out_of_descriptors(error)):
-                    raise
-                self.pause_cause = describe_shortage(error)
-                await asyncio.sleep(POLL_INTERVAL_S)
-            else:
-                self.pause_cause = None
-                return

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.validation import are_tokens_conflicting
 from skyledger.protocol.deployment import Stamp
-from skyledger.system.disk import Disk
+from skyledger.system.disk import Disk, open_existing_file, read_range
 from skyledger.system.errors import NodeRefusedError
 
 STAMP_FILE = "stamp"
@@ -134,8 +134,7 @@ def write_file(disk: Disk, path: str, data: bytes) -> None:
 
 
 def read_file(disk: Disk, path: str) -> bytes | None:
-    try:
-        with closing(disk.open_file(path)) as file:
-            return file.read(0, MAX_FILE_BYTES)
-    except FileNotFoundError:
+    if (file := open_existing_file(disk, path)) is None:
         return None
+    with closing(file):
+        return read_range(file, 0, MAX_FILE_BYTES)
