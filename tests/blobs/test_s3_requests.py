@@ -11,6 +11,7 @@ import pytest
 from skyledger.blobs import s3
 from skyledger.blobs.backends import open_blob_store
 from skyledger.blobs.interface import ThrottledError
+from skyledger.system.disk import read_range
 from skyledger.testbed.ports import LOOPBACK_HOST
 from tests.blobs.seaweedfs import use_s3_endpoint
 
@@ -63,6 +64,18 @@ def test_only_throttled_requests_are_repeated(server):
     with pytest.raises(ThrottledError):
         blobs.open_blob("key")
     assert len(server.replies) == 1
+
+
+@pytest.mark.parametrize(
+    "headers", [{}, {"Content-Range": "bytes 20000-20003/40000"}], ids=["whole", "short"]
+)
+def test_reply_without_the_requested_range_is_an_error_and_no_corruption(server, headers):
+    head = 206, {"Content-Range": f"bytes 0-{s3.PREFETCH_BYTES - 1}/40000"}, "a" * s3.PREFETCH_BYTES
+    reply = (206, headers, "bbbb") if headers else (200, {"ETag": '"1"'}, "a" * 40_000)
+    server.replies = [head, reply, reply]
+    with pytest.raises(OSError) as failure:
+        read_range(open_blob_store("s3://bucket", 1).open_blob("key"), 20_000, 100)
+    assert failure.value.errno == errno.EIO
 
 
 def test_expired_credentials_are_a_storage_error(server):

@@ -174,8 +174,8 @@ async def test_copy_that_arrives_during_the_search_is_not_lost(monkeypatch):
     file, contents = make_file(10)
     search_site = locator.search_site
 
-    async def search_and_move_copy(*arguments):
-        results = await search_site(*arguments)
+    async def search_and_move_copy(*arguments, method):
+        results = await search_site(*arguments, method)
         await network.call("lyra-store-0", PUT_PIECES, [Piece(file, 0, contents)], timeout_s=1)
         cluster.disks["lyra-store-0"].remove_file(format_path(file))
         await network.call("lyra-store-0", CHECK_FILES, [file], timeout_s=1)

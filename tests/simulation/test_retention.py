@@ -88,15 +88,13 @@ def test_superseded_campaigns_keep_no_entries_and_still_refuse_files(monkeypatch
 
 @pytest.mark.slow
 @simulate_cluster(pipeline={"job_seconds": 0.1})
-async def test_stores_reload_their_facts_after_a_registry_restart_but_not_a_failover(cluster) -> None:
+async def test_stores_keep_their_facts_through_a_failover_and_a_restart(cluster) -> None:
     await cluster.submit_campaign()
     await cluster.finish_campaign()
     await asyncio.sleep(5)
     reload = asyncio.create_task(
         cluster.wait_for_event(
-            lambda event: (
-                event.method is SEND_HEARTBEAT and event.source == STORE and not event.request.ledger_sequence
-            )
+            lambda event: event.method is SEND_HEARTBEAT and event.reply and event.reply.replaces_facts
         )
     )
     cluster.find_leader(LYRA).kill()
@@ -105,4 +103,5 @@ async def test_stores_reload_their_facts_after_a_registry_restart_but_not_a_fail
     for host in cluster.list_hosts(LYRA, Role.REGISTRY):
         host.kill()
         host.start()
-    await asyncio.wait_for(reload, 10)
+    await asyncio.sleep(10)
+    assert cluster.find_leader(LYRA) and not reload.done()

@@ -13,6 +13,7 @@ from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.node.store import run_store
 from skyledger.protocol.files import FileKind, FileRef, Seal
 from skyledger.protocol.storage import (
+    CONFIRM_HISTORY,
     HEARTBEAT_INTERVAL_S,
     READ_ROWS,
     SEND_HEARTBEAT,
@@ -68,25 +69,28 @@ class FakeRegistry:
         self.heartbeats = {}
         self.retentions: list[Retention] = []
         self.log = []
-        self.leader_token = self.initial_sequence = 0
-        self.started_at = -math.inf
+        self.history_token = 0  # Change it together with `retentions` to emulate a restore.
         self.is_silent = False
         self.admission_s = math.inf
         network.register_handler(SEND_HEARTBEAT, self._receive_heartbeat)
+        network.register_handler(CONFIRM_HISTORY, self._confirm_history)
         network.register_handler(READ_ROWS, self._read_rows)
 
     async def _receive_heartbeat(self, _caller, heartbeat):
         self.heartbeats[heartbeat.store] = heartbeat
-        if self.is_silent:
-            raise RpcError(ErrorCode.UNAVAILABLE, "no quorum")
+        is_current = await self._confirm_history(None, heartbeat)
         return RetentionUpdate(
             len(self.retentions),
-            self.retentions[heartbeat.ledger_sequence :],
+            self.retentions[heartbeat.ledger_sequence if is_current else 0 :],
             admission_s=self.admission_s,
-            leader_token=self.leader_token,
-            initial_sequence=self.initial_sequence,
-            uptime_s=get_time() - self.started_at,
+            history_token=self.history_token,
+            replaces_facts=bool(heartbeat.ledger_sequence) and not is_current,
         )
+
+    async def _confirm_history(self, _caller, position):
+        if self.is_silent:
+            raise RpcError(ErrorCode.UNAVAILABLE, "no quorum")
+        return position.history_token == self.history_token
 
     async def _read_rows(self, _caller, request):
         return RowsReply([self.log[index] for index in request.log_indexes[:2]])

@@ -113,7 +113,7 @@ def test_quarantine_keeps_the_newest_files_within_its_limits(monkeypatch, sizes,
     for size in sizes:
         file, _ = make_file(size)
         disk.open_file(format_path(file), create=True)
-        quarantine.quarantine_file(disk, file)
+        quarantine.quarantine_file(disk, file, format_path(file))
     names = disk.list_directory("quarantine")
     assert sorted(int(name.rpartition(".")[2]) for name in names) == expected_sequences
 

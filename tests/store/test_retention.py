@@ -1,6 +1,5 @@
 import asyncio
 import errno
-import math
 from unittest import mock
 
 import pytest
@@ -12,9 +11,9 @@ from skyledger.protocol.storage import Availability, Retention
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.store.layout import format_path
 from skyledger.store.local_inventory import LocalInventory
-from skyledger.system.clock import get_time
 from tests.formats.builders import BLOCK, EPOCH, complete_jobs
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.loop import get_current_process
 from tests.store.harness import LOCAL, simulate_test, start_cluster
 
 
@@ -63,15 +62,10 @@ async def test_sweep_deletes_unnamed_packs_only_after_acceptance():
     assert set(await cluster.ensure_replicas("lyra", unnamed, LOCAL)) == {Availability.UNREACHABLE}
 
 
-@pytest.mark.parametrize(
-    ("initial_sequence", "sequence", "silence_s", "uptime_s"),
-    [(0, 0, 0, math.inf), (0, 3, 0, math.inf), (3, 3, 70, math.inf), (3, 3, 10, 9)],
-    ids=["behind the store", "caught up", "later leader", "later leader after a short silence"],
-)
+@pytest.mark.parametrize("sequence", [0, 2, 3], ids=["behind the store", "level", "ahead"])
+@pytest.mark.parametrize("silence_s", [0, 10, 70])
 @simulate_test
-async def test_restored_registry_ends_the_facts_of_the_undone_ledger(
-    initial_sequence, sequence, silence_s, uptime_s
-):
+async def test_restored_registry_ends_the_facts_of_the_undone_ledger(sequence, silence_s):
     cluster = await start_cluster(sites=["lyra"])
     undone_seal = await cluster.seal_completions([complete_jobs(range(5))], 5)
     await cluster.apply_retention(
@@ -81,9 +75,8 @@ async def test_restored_registry_ends_the_facts_of_the_undone_ledger(
     registry = cluster.registries["lyra"]
     registry.is_silent = True
     await asyncio.sleep(silence_s)
-    registry.started_at = get_time() - uptime_s
     registry.retentions = [Retention("dr1", BLOCK + 2, 2, None, False)] * sequence
-    registry.leader_token, registry.initial_sequence, registry.is_silent = 1, initial_sequence, False
+    registry.history_token, registry.is_silent = 1, False
     await asyncio.sleep(5)
 
     seal = await cluster.seal_completions([complete_jobs(range(5), "second attempt")], 5)
@@ -126,21 +119,51 @@ async def test_store_without_a_leader_sweeps_no_pack_that_arrived_after_its_last
     await cluster.connect_client().put_files(packs)
     await asyncio.sleep(30)
     assert all(len(cluster.list_holders(file)) == 2 for file, _ in packs)
-    registry.is_silent, registry.retentions, registry.leader_token = False, [], 1
+    registry.is_silent, registry.retentions, registry.history_token = False, [], 1
     await asyncio.sleep(30)
     assert all(len(cluster.list_holders(file)) == 2 for file, _ in packs)
 
 
 @simulate_test
-async def test_ordinary_failover_keeps_the_retention_table():
-    cluster = await start_cluster(sites=["lyra"])
-    await cluster.apply_retention("lyra", Retention("dr1", 1, 2, None, False))
-    registry = cluster.registries["lyra"]
-    registry.leader_token = registry.initial_sequence = 1
-    registry.started_at = get_time() - 5
-    for _ in range(50):
-        await asyncio.sleep(0.1)
-        assert {heartbeat.ledger_sequence for heartbeat in registry.heartbeats.values()} == {1}
+async def test_store_that_resumes_after_a_restore_deletes_no_further_batch(monkeypatch):
+    async def delete_and_pause(inventory, files):
+        errors = await delete_files(inventory, files)
+        get_current_process().pause()
+        await asyncio.sleep(0)
+        return errors
+
+    cluster, delete_files = await start_cluster(sites=["lyra"], store_count=2), LocalInventory._delete_files
+    registry, files = cluster.registries["lyra"], await cluster.put_many_files(10, 10)
+    monkeypatch.setattr(LocalInventory, "deletion_batch_size", 2)
+    with mock.patch.object(LocalInventory, "_delete_files", delete_and_pause):
+        await cluster.apply_retention("lyra", Retention("dr1", 1, 2, None, False))
+    tokens = {store: heartbeat.contents_token for store, heartbeat in registry.heartbeats.items()}
+    registry.retentions, registry.history_token = [], 1
+    for process in cluster.processes.values():
+        process.resume()
+    await asyncio.sleep(30)
+    assert sum(len(cluster.list_holders(file)) for file in files) == 2 * (10 - 2)
+    assert all(registry.heartbeats[store].contents_token != token for store, token in tokens.items())
+
+
+@simulate_test
+async def test_file_that_is_being_deleted_is_not_confirmed_to_a_restored_registry():
+    async def delete_slowly(inventory, files):
+        await asyncio.sleep(10)
+        return await delete_files(inventory, files)
+
+    cluster, delete_files = await start_cluster(sites=["lyra"], store_count=2), LocalInventory._delete_files
+    registry, (file, _) = cluster.registries["lyra"], await cluster.put_file(10)
+    with mock.patch.object(LocalInventory, "_delete_files", delete_slowly):
+        await cluster.apply_retention("lyra", Retention("dr1", 1, 2, None, False))
+    registry.retentions, registry.history_token = [], 1
+    await asyncio.sleep(3)
+    with pytest.raises(RpcError):
+        await cluster.put_file(10)
+    await asyncio.sleep(10)
+    await cluster.put_file(10)
+    await asyncio.sleep(30)
+    assert len(cluster.list_holders(file)) == 2
 
 
 @simulate_test

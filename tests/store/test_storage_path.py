@@ -83,6 +83,15 @@ def test_generation_survives_one_damaged_file(tmp_path, fault, index):
     assert storage.find_generation_failure(8)
 
 
+def test_generation_file_that_cannot_be_read_is_not_replaced(tmp_path):
+    storage = SiteStorage(StorageAddress(tmp_path.as_uri(), "cluster/lyra"), 0.0)
+    storage.create_marker("lyra-store-0", ["lyra-store-0"])
+    storage.write_generation(GenerationChange(0, later_generation := 7 + GENERATION_FILE_COUNT))
+    with mock.patch.object(storage, "has_probe", side_effect=OSError("Input/output error")):
+        storage.write_generation(GenerationChange(6, 7))
+    assert storage.find_generation_failure(later_generation) is None
+
+
 def test_first_generation_is_not_written_to_a_bare_mount_point(tmp_path):
     storage = SiteStorage(StorageAddress(tmp_path.as_uri(), "cluster/lyra"), 0.0)
     tracker = GenerationTracker(StorageMonitor("lyra-store-0", storage, list, shares_host=False), mock.Mock())

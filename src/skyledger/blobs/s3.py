@@ -173,6 +173,8 @@ class _S3Blob:
                 return b"", 0
             raise
         data = reply["Body"]
+        if start and not reply.get("ContentRange", "").startswith(f"bytes {start}-"):
+            raise OSError(errno.EIO, f"get_object ignored the range at offset {start}, as a proxy may do")
         return data, int(reply["ContentRange"].rpartition("/")[2]) if "ContentRange" in reply else len(data)
 
 

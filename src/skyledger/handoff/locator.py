@@ -7,7 +7,7 @@ from itertools import compress
 
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import CHECK_FILES, FileState
+from skyledger.protocol.store import CHECK_FILES, LOOK_UP_FILES, FileState
 from skyledger.store.concurrency import Batcher
 from skyledger.store.peers import StorePeers
 from skyledger.store.search import SearchResult, search_site
@@ -24,8 +24,10 @@ class Locator:
         self._checks: dict[str, Batcher[FileRef, bool]] = {
             store: Batcher(tasks, partial(self._check_store, store)) for store in self._placement.stores
         }
-        self._searches: dict[str, Batcher[FileRef, SearchResult]] = {
-            site: Batcher(tasks, partial(search_site, peers, site)) for site in peers.placements
+        self._searches: dict[tuple[str, str], Batcher[FileRef, SearchResult]] = {
+            (site, method.name): Batcher(tasks, partial(search_site, peers, site, method=method))
+            for site in peers.placements
+            for method in (CHECK_FILES, LOOK_UP_FILES)
         }
 
     async def find_likely_holders(self, files: Sequence[FileRef], copy_count: int) -> list[list[str]]:
@@ -56,8 +58,12 @@ class Locator:
                 return [state == FileState.HELD for state in reply.states]
         return [False] * len(files)
 
-    async def search_sites(self, file: FileRef, sites: Sequence[str]) -> dict[str, SearchResult]:
-        results = await gather_results(self._searches[site].submit_items([file]) for site in sites)
+    async def search_sites(
+        self, file: FileRef, sites: Sequence[str], method_name: str = CHECK_FILES.name
+    ) -> dict[str, SearchResult]:
+        results = await gather_results(
+            self._searches[site, method_name].submit_items([file]) for site in sites
+        )
         return {site: result for site, [result] in zip(sites, results, strict=True)}
 
     async def confirm_loss(self, file: FileRef, search: dict[str, SearchResult]) -> bool:
@@ -72,7 +78,7 @@ class Locator:
                 await asyncio.sleep(IN_FLIGHT_DELAY_S)  # Another site may be failing to fetch the same file.
             elif not is_absent:
                 return False
-            previous_search, search = search, await self.search_sites(file, list(search))
+            previous_search, search = search, await self.search_sites(file, list(search), LOOK_UP_FILES.name)
             if is_absent and search == previous_search:
                 return True
         return False

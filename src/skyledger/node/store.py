@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from functools import partial
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig, Role
@@ -31,8 +32,9 @@ from skyledger.reuse.service import ReuseService
 from skyledger.store.cleanup import Cleaner
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import StoreTaskGroup
+from skyledger.store.disk_monitor import StoreDiskMonitor
 from skyledger.store.documents import DocumentCache
-from skyledger.store.layout import MONITOR_PROBE_PATH
+from skyledger.store.inventory import Inventory
 from skyledger.store.local_inventory import LocalInventory
 from skyledger.store.locations import LocationServer
 from skyledger.store.pack_lists import PackLists
@@ -44,13 +46,14 @@ from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
 from skyledger.store.site_service import open_site_storage
 from skyledger.system.clock import get_time
-from skyledger.system.disk import Disk
-from skyledger.system.disk_monitor import DiskMonitor, MonitorGroup
+from skyledger.system.disk import Disk, is_disk_full
+from skyledger.system.disk_monitor import MonitorGroup
 from skyledger.system.errors import NodeRefusedError
 
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_TIMEOUT_S = 3.0
+LOAD_RETRY_INTERVAL_S = 2.0
 
 
 async def run_store(
@@ -64,7 +67,7 @@ async def run_store(
     """Serve as the store `name` until cancelled. `report_disk_failure` gets None after a recovery."""
     async with StoreTaskGroup() as tasks:
         registry_nodes = cluster.list_nodes(network.identity.site, Role.REGISTRY)
-        disk_monitor = DiskMonitor(disk, MONITOR_PROBE_PATH)
+        disk_monitor = StoreDiskMonitor(disk)
         site_storage = await open_site_storage(name, cluster, network, disk_monitor.disk, random)
         monitors = MonitorGroup([disk_monitor, site_storage.monitor] if site_storage else [disk_monitor])
         monitors.add_listener(lambda: report_disk_failure(monitors.failure))
@@ -74,14 +77,32 @@ async def run_store(
             site_storage.inventory if site_storage else LocalInventory(tasks, disk_monitor.disk, random)
         )
         receiver = FileReceiver(disk_monitor.disk, inventory)
-        await receiver.recover_directory()
-        if isinstance(inventory, LocalInventory):
-            await inventory.load_index()
+        leader = LeaderClient(network, registry_nodes)
+        store_count = len(cluster.sites[network.identity.site].stores)
+        describe_store = partial(
+            StoreHeartbeat,
+            store=name,
+            incarnation=cluster.get_incarnation(name),
+            store_count=store_count,
+            process_token=random.getrandbits(63),
+        )
+        while not await _load_directory(disk_monitor, inventory, receiver):
+            heartbeat = describe_store(
+                contents_token=inventory.contents_token,
+                ledger_sequence=0,
+                is_writable=False,
+                refused_file_count=0,
+                links={},
+                disk_failure=disk_monitor.load_failure,
+                storage=site_storage.get_status() if site_storage else None,
+            )
+            await _send_heartbeat(leader, heartbeat)
+            await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
 
         peers = StorePeers(network, cluster, name)
         client = StoreClient(network, cluster, peers)
         pack_lists = PackLists(tasks, client)
-        cleaner = Cleaner(inventory, receiver, pack_lists)
+        cleaner = Cleaner(inventory, receiver, pack_lists, leader)
         links = start_links(tasks, name, network, peers, receiver)
         prober = RouteProber(name, network, peers)
         prober.start(tasks)
@@ -109,34 +130,27 @@ async def run_store(
         tasks.create_task(run_scrub(inventory, monitors, random))
         tasks.create_task(releases.evict_idle_plans())
         tasks.create_task(reuse.evict_idle_plans())
-        leader = LeaderClient(network, registry_nodes)
-        store_count = len(cluster.sites[network.identity.site].stores)
         interval_s = compute_heartbeat_interval(store_count)
-        incarnation = cluster.get_incarnation(name)
-        process_token = random.getrandbits(63)
         upload_queue = network.limiter.get_queue(TrafficClass.UPLOAD)
 
         def build_heartbeat() -> StoreHeartbeat:
             storage = site_storage.get_status() if site_storage else None
             if storage:
                 report_disk_failure(monitors.failure or storage.write_failure or storage.versioning_failure)
-            return StoreHeartbeat(
-                store=name,
+            return describe_store(
                 contents_token=inventory.contents_token,
                 ledger_sequence=inventory.retention.ledger_sequence,
                 is_writable=receiver.is_writable and (storage is None or storage.is_writable),
                 refused_file_count=inventory.refused_file_count,
                 links={site: link.get_counters() for site, link in links.items()},
                 relayed_bytes={site: link.relayed_bytes for site, link in links.items()},
-                incarnation=incarnation,
+                history_token=inventory.retention.history_token,
                 requested_blocks=inventory.retention.list_requested_blocks(),
                 disk_failure=monitors.failure,
                 unreadable_file_count=len(inventory.unreadable_files),
                 storage=storage,
                 has_queue=network.limiter.is_overloaded or upload_queue.estimate_delay() > 0,
                 has_refused_callers=network.limiter.has_refused_callers,
-                store_count=store_count,
-                process_token=process_token,
                 cleanup_failure=cleaner.failure,
                 routes=prober.routes.copy(),
                 blocked_sites=prober.list_blocked_sites(),
@@ -161,11 +175,24 @@ async def run_store(
                 prober.set_inbound_probes(update.has_open_campaign and heartbeat.disk_failure is None)
                 for site in filter(links.__contains__, prober.list_delegated_sites()):
                     links[site].cancel_downloads(lambda _: True)  # Small replies can keep them alive.
-                cleaner.apply_update(update, sent_at)
+                cleaner.apply_update(update)
                 if update.blocks or update.superseded_campaigns:
                     for link in links.values():
                         link.cancel_downloads(inventory.retention.is_refused)
             await asyncio.sleep(interval_s)
+
+
+async def _load_directory(monitor: StoreDiskMonitor, inventory: Inventory, receiver: FileReceiver) -> bool:
+    """Return False after a disk error. A store that served a part of its files would deny the others."""
+    try:
+        await receiver.recover_directory()
+        if isinstance(inventory, LocalInventory):
+            await inventory.load_index()
+    except OSError as error:
+        monitor.load_failure = f"the disk {'is full' if is_disk_full(error) else 'fails'}: {error}"
+        return False
+    monitor.load_failure, monitor.has_index = None, not inventory.is_site_wide
+    return True
 
 
 async def _send_heartbeat(leader: LeaderClient, heartbeat: StoreHeartbeat) -> RetentionUpdate | None:

@@ -166,6 +166,8 @@ class LedgerDelta(Message, frozen=True, tag="ledger"):
     campaigns: list[CampaignDelta]
     # Only in the ledger's own snapshots. By request id, oldest first: the refusal, or None after a success.
     request_refusals: Annotated[dict[bytes, str | None], AddedIn(4)] = {}
+    # Only in a site's log. Random, so that stores can tell this entry from those of an undone history.
+    history_token: Annotated[int, AddedIn(5)] = 0
 
 
 _REGISTRY = (Role.REGISTRY,)

@@ -136,6 +136,7 @@ class StoreHeartbeat(Message, frozen=True):
     blocked_sites: tuple[str, ...] = ()  # Their stores answer this one, but cannot dial it.
     free_bytes: int | None = None  # Of the site storage, if there is one. None if it has no known limit.
     device_id: int = 0  # Stores of one host with equal ids share `free_bytes`.
+    history_token: int = 0  # Of the same update as `ledger_sequence`.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.
@@ -153,7 +154,7 @@ class Retention(Message, frozen=True):
 
 
 class CampaignRetention(Message, frozen=True):
-    """Replaces every `Retention` of a campaign that is pruned or not the latest."""
+    """Replaces every `Retention` of a closed campaign that is pruned or not the latest."""
 
     campaign: str
     blocks_by_epoch: dict[int, bytes]  # Roaring bitmaps.
@@ -176,9 +177,16 @@ class RetentionUpdate(Message, frozen=True):
     probed_sites: tuple[str, ...] = ()  # Some store cannot reach these, so every store probes them.
     is_isolated: bool = False  # Another store reaches more of them, so this one coordinates no transfer.
     has_open_campaign: bool = False  # Stores then test whether they can be dialled.
-    leader_token: int = 0  # Random, and drawn by each leader.
-    initial_sequence: int = 0  # Of the leader's ledger at its election. No earlier leader sent a higher one.
-    uptime_s: float = math.inf  # Since the leader's node read its directory.
+    history_token: int = 0  # See `LedgerPosition`.
+    # The heartbeat's position may be of a history that a restore has undone, so this update has all facts.
+    replaces_facts: bool = False
+
+
+class LedgerPosition(Message, frozen=True):
+    """One state of a site's copy of the ledger. A restore repeats sequences, but no token."""
+
+    sequence: int
+    history_token: int  # Of the `LedgerDelta` that led to it.
 
 
 MAX_REQUESTED_BLOCKS = 32
@@ -195,8 +203,10 @@ def compute_probe_interval(store_count: int) -> float:
     return HEARTBEATS_PER_PROBE * compute_heartbeat_interval(store_count)
 
 
-# Any registry node that is a voter answers READ_ROWS; only the leader answers SEND_HEARTBEAT.
+# Any registry node that is a voter answers READ_ROWS; only the leader answers the others.
 READ_ROWS = Method("registry.read_rows", RowsRequest, RowsReply, local_roles=(Role.STORE,))
 SEND_HEARTBEAT = Method(
     "registry.heartbeat", StoreHeartbeat, RetentionUpdate, local_roles=(Role.STORE,), has_large_reply=True
 )
+# Whether the position is in the history of the site's current leader (R22).
+CONFIRM_HISTORY = Method("registry.confirm_history", LedgerPosition, bool, local_roles=(Role.STORE,))

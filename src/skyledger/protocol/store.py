@@ -116,6 +116,10 @@ CHECK_FILES = Method(
     TrafficClass.READ,
     allows_readers=True,
 )
+# Like CHECK_FILES, but the store asks its disk even about the files that its index lacks (R22).
+LOOK_UP_FILES = Method(
+    "store.look_up", list[FileRef], CheckReply, (Role.STORE,), (Role.STORE,), TrafficClass.READ
+)
 READ_LOCATIONS = Method(
     "store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES, is_cancellable=True
 )

@@ -1,5 +1,6 @@
 """A site's replicated state machine: its copy of the ledger, and the work done under that copy."""
 
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Annotated
 
@@ -7,6 +8,7 @@ from skyledger.ledger.state import Ledger
 from skyledger.protocol.codec import Codec, read_version
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
+from skyledger.protocol.storage import LedgerPosition
 from skyledger.protocol.work import Completion, CompletionResult, Failure
 from skyledger.registry import entries
 from skyledger.registry.campaign import MAX_SITE_PAUSES, SiteCampaign, SiteCampaignState
@@ -15,6 +17,9 @@ from skyledger.registry.migrations import migrate_version_1_snapshot
 from skyledger.registry.progress import RowsLocation
 from skyledger.specs.stored import AddedIn, StoredArray
 from skyledger.system.version import INITIAL_CLUSTER_VERSION
+
+# About 100 s of ledger writes. A store that is further behind loads all its facts again.
+MAX_HISTORY_TOKENS = 1024
 
 
 class _Snapshot(StoredArray):
@@ -33,6 +38,7 @@ class _Snapshot(StoredArray):
     traffic: Annotated[dict[str, entries.StoreTraffic], AddedIn(4)] = {}
 
     delta_parts: Annotated[list[bytes], AddedIn(4)] = []
+    history_tokens: Annotated[list[int], AddedIn(5)] = []
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -56,11 +62,23 @@ class RegistryMachine:
         self.store_incarnations: dict[str, int] = {}  # Of the replaced stores.
         self.traffic: dict[str, entries.StoreTraffic] = {}  # By store.
         self._delta_parts: list[bytes] = []  # Of an incomplete `LedgerDelta`.
+        self._history_tokens = deque[int](maxlen=MAX_HISTORY_TOKENS)  # Of the deltas, newest first.
         self.observers: list[Callable[[Entry], None]] = []
 
     @property
     def latest_campaign(self) -> SiteCampaign | None:
         return next(reversed(self.campaigns.values()), None)
+
+    @property
+    def history_token(self) -> int:
+        """0 until the first delta of version 5."""
+        return next(iter(self._history_tokens), 0)
+
+    def has_passed_position(self, position: LedgerPosition) -> bool:
+        """Return whether the site's copy of the ledger is known to have been at `position`."""
+        if position.sequence == 0 or position == LedgerPosition(self.ledger.sequence, self.history_token):
+            return True
+        return position.history_token in self._history_tokens
 
     def iterate_rows(self) -> Iterator[RowsLocation]:
         """Yield the log entries that must be kept, because their blocks are not yet accepted."""
@@ -157,6 +175,7 @@ class RegistryMachine:
             storage_generation=self.storage_generation,
             no_quorum_seconds=self.no_quorum_seconds,
             delta_parts=self._delta_parts,
+            history_tokens=list(self._history_tokens),
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -181,6 +200,7 @@ class RegistryMachine:
         self.store_count = state.store_count
         self.store_incarnations = state.store_incarnations
         self._delta_parts = state.delta_parts
+        self._history_tokens = deque(state.history_tokens, MAX_HISTORY_TOKENS)
 
     def _assemble_delta(self, part: entries.LedgerDeltaPart) -> Entry | None:
         """Return the delta if `part` completes it."""
@@ -199,6 +219,8 @@ class RegistryMachine:
                     campaign.close_block(record)
         action_counts = {name: len(records.actions) for name, records in self.ledger.campaigns.items()}
         self.ledger.apply_delta(delta)
+        if delta.history_token:
+            self._history_tokens.appendleft(delta.history_token)
         for name, records in self.ledger.campaigns.items():
             if name not in self.campaigns:
                 state = SiteCampaignState()

@@ -27,7 +27,6 @@ from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.spool import RowSpool
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import StoreTaskGroup
-from skyledger.system.clock import get_time
 from skyledger.system.concurrency import preserve_cancellation
 
 logger = logging.getLogger(__name__)
@@ -62,10 +61,10 @@ class RegistryServer:
         self._ledger_replica = ledger_replica
         self._spool = spool
         self._check_site_state = check_site_state
-        self._started_at = get_time()
         self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda services: services.monitor.receive_heartbeat)
+        self._route_to_leader(storage.CONFIRM_HISTORY, lambda services: services.monitor.confirm_history)
         self._route_to_leader(frontend.RELAY_POLLS, lambda services: services.dispatcher.relay_polls)
         self._route_to_leader(frontend.RELAY_REPORTS, lambda services: services.recorder.relay_reports)
         self._route_to_leader(work.PROBE_LEADER, lambda services: services.recorder.answer_probe)
@@ -119,7 +118,6 @@ class RegistryServer:
                 self._group,
                 machine,
                 stores,
-                self._started_at,
                 tasks,
                 is_rejoining=is_rejoining,
             )

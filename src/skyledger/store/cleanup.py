@@ -1,18 +1,19 @@
-"""Deletes what the ledger's facts allow, and nothing else (R8)."""
+"""Deletes what the facts of the ledger's current history allow, and nothing else (R8, R22)."""
 
 import asyncio
 import contextlib
 import logging
 from itertools import islice
 
+from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.storage import BlockKey, RetentionUpdate
+from skyledger.protocol.storage import CONFIRM_HISTORY, BlockKey, LedgerPosition, RetentionUpdate
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.store.concurrency import split_batches
 from skyledger.store.inventory import Inventory
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.receiver import FileReceiver
-from skyledger.system.clock import get_time, wait_for_event
+from skyledger.system.clock import wait_for_event
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import SkyledgerError
 
@@ -26,12 +27,14 @@ SWEEP_INTERVAL_S = 10.0
 SWEEP_PAUSE_S = 0.02  # After each manifest.
 MAX_RETRIED_BLOCKS = 256  # In each `SWEEP_INTERVAL_S`.
 FAILED_SWEEP_PAUSE_S = 1.0  # A search for an absent manifest involves every store of the site.
-# After a longer silence, even a node that kept running may have got its log from restored peers.
-MAX_FAILOVER_S = 60.0
+CONFIRMATION_TIMEOUT_S = 3.0
 
 
 class Cleaner:
-    def __init__(self, inventory: Inventory, receiver: FileReceiver, pack_lists: PackLists) -> None:
+    def __init__(
+        self, inventory: Inventory, receiver: FileReceiver, pack_lists: PackLists, leader: LeaderClient
+    ) -> None:
+        self._leader = leader
         self._inventory = inventory
         self._receiver = receiver
         self._pack_lists = pack_lists
@@ -39,35 +42,25 @@ class Cleaner:
         # The superseded campaigns whose blocks are not yet in `_changed_blocks`.
         self._superseded_campaigns: set[str] = set()
         self._has_changes = asyncio.Event()
-        self._leader_token, self._updated_at = 0, 0.0
+        self._is_deleting = False
+        self._reload_count = 0
         self.failure: str | None = None  # Set while a block's cleanup fails repeatedly.
 
-    def apply_update(self, update: RetentionUpdate, sent_at: float) -> None:
+    def apply_update(self, update: RetentionUpdate) -> None:
         """Refuse files at once. Deletion follows in the background, so that it never delays a heartbeat."""
-        if self._may_have_undone_facts(update):
-            # As after a restart, the next heartbeat requests all facts, and the registry checks the copies.
+        if update.replaces_facts:
+            if self._is_deleting:  # Its files must stay refused, and the repair must follow their deletion.
+                return
+            logger.info("loading the ledger's facts again, because the leader does not know their history")
+            self._reload_count += 1
             self._inventory.retention.clear()
             self._inventory.pending_deletions.clear()
             self._inventory.request_repair()
-            return
-        self._leader_token, self._updated_at = update.leader_token, sent_at
-        if not self._inventory.retention.apply_update(update):
-            return
+        self._inventory.retention.apply_update(update)
         blocks = [(retention.campaign, retention.block) for retention in update.blocks]
         self._superseded_campaigns.update(summary.campaign for summary in update.superseded_campaigns)
         if blocks or update.superseded_campaigns or self._inventory.pending_deletions:
             self._schedule_cleanup(blocks)
-
-    def _may_have_undone_facts(self, update: RetentionUpdate) -> bool:
-        """Whether the sender of `update` may have another history of the ledger, as after a restore."""
-        table = self._inventory.retention
-        if not table.is_loaded or update.leader_token == self._leader_token:
-            return False
-        # A node that started after the last answered heartbeat may have read a backup.
-        max_silence_s = min(update.uptime_s, MAX_FAILOVER_S)
-        return (
-            update.initial_sequence < table.ledger_sequence or get_time() - self._updated_at > max_silence_s
-        )
 
     def _schedule_cleanup(self, blocks: list[BlockKey]) -> None:
         self._inventory.schedule_sweeps(blocks)
@@ -81,8 +74,10 @@ class Cleaner:
                 await self._schedule_superseded_blocks()
             for blocks in split_batches(list(self._changed_blocks), DELETE_BATCH_BLOCKS):
                 await gather_results(map(self._find_refused_files, blocks))
-                await self._delete_confirmed_files()
-            await self._delete_confirmed_files()
+                if not await self._delete_pending_files(self._inventory.deletion_batch_size):
+                    break
+            else:
+                await self._delete_pending_files(1)
             await self._receiver.discard_stale_files()
             await self._receiver.probe_disk()
 
@@ -92,9 +87,33 @@ class Cleaner:
             self._schedule_cleanup([block for block in blocks if block[0] in campaigns])
             self._superseded_campaigns -= campaigns
 
-    async def _delete_confirmed_files(self) -> None:
-        """A file that appeared after the last answered heartbeat may be a restored registry's result."""
-        await self._inventory.delete_files_found_before(self._updated_at)
+    async def _delete_pending_files(self, min_file_count: int) -> bool:
+        """Return False if no leader confirms that the ledger still has this store's facts.
+
+        Each confirmation follows the selection of its batch, so no file of a later history is among it.
+        """
+        inventory, table = self._inventory, self._inventory.retention
+        while len(inventory.pending_deletions) >= min_file_count:
+            files = list(islice(inventory.pending_deletions, inventory.deletion_batch_size))
+            position, reload_count = (
+                LedgerPosition(table.ledger_sequence, table.history_token),
+                self._reload_count,
+            )
+            try:
+                is_current = await self._leader.call(
+                    CONFIRM_HISTORY, position, timeout_s=CONFIRMATION_TIMEOUT_S
+                )
+            except RpcError as error:
+                logger.debug("cannot delete %d files yet: %s", len(files), error)
+                return False
+            if not is_current or reload_count != self._reload_count:
+                return False
+            self._is_deleting = True
+            try:
+                await inventory.delete_files(files)
+            finally:
+                self._is_deleting = False
+        return True
 
     async def _find_refused_files(self, block: BlockKey) -> None:
         del self._changed_blocks[block]

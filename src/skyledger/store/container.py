@@ -11,7 +11,7 @@ from xxhash import xxh3_64_digest
 from skyledger.blobs.interface import Blob
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHUNK_BYTES
-from skyledger.system.disk import Buffer, Disk, File
+from skyledger.system.disk import Buffer, Disk, File, read_range
 from skyledger.system.errors import SkyledgerError
 
 MAGIC = b"SKYSTORE"
@@ -58,7 +58,7 @@ class Container:
         self._data_offset = _HEADER.size + CHECKSUM_BYTES * self._chunk_count
 
     def verify_header(self) -> None:
-        header = self.handle.read(0, _HEADER.size)
+        header = read_range(self.handle, 0, _HEADER.size)
         _, version, _ = _HEADER.unpack(header.ljust(_HEADER.size))
         if header != encode_header(version):
             raise CorruptFileError(f"{self._file} has a corrupt header")
@@ -72,9 +72,9 @@ class Container:
     def read_chunks(self, chunks: range) -> bytes:
         offset = chunks.start * CHUNK_BYTES
         size = min(len(chunks) * CHUNK_BYTES, self._file.size - offset)
-        data = self.handle.read(self._data_offset + offset, size)
-        checksums = self.handle.read(
-            _HEADER.size + CHECKSUM_BYTES * chunks.start, CHECKSUM_BYTES * len(chunks)
+        data = read_range(self.handle, self._data_offset + offset, size)
+        checksums = read_range(
+            self.handle, _HEADER.size + CHECKSUM_BYTES * chunks.start, CHECKSUM_BYTES * len(chunks)
         )
         if len(data) != size or _compute_checksums(self._file, chunks.start, data) != checksums:
             raise CorruptFileError(f"{self._file} is corrupt in the {size} bytes at offset {offset}")
@@ -100,7 +100,9 @@ class Container:
 
     def iterate_verified_parts(self) -> Iterator[bytes]:
         """Yield the bytes of a copy of the container. Raises `CorruptFileError` at a corrupt chunk."""
-        yield encode_header(VERSION) + self.handle.read(_HEADER.size, CHECKSUM_BYTES * self._chunk_count)
+        yield encode_header(VERSION) + read_range(
+            self.handle, _HEADER.size, CHECKSUM_BYTES * self._chunk_count
+        )
         yield from self._iterate_contents()
 
     def compute_digest(self) -> bytes:

@@ -5,7 +5,6 @@ import math
 from collections import Counter, OrderedDict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import islice
 from random import Random
 
 from skyledger.net.rpc import ErrorCode, RpcError
@@ -15,11 +14,10 @@ from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.retention import RetentionTable
 from skyledger.system.clock import get_time
 
-DELETE_BATCH_FILES = 64
-
 
 class Inventory(abc.ABC):
     is_site_wide: bool  # Every store of the site has the same files, and other processes add to them.
+    deletion_batch_size: int  # The number of files that one confirmation of the history covers.
 
     def __init__(self, random: Random) -> None:
         self._random = random
@@ -31,7 +29,7 @@ class Inventory(abc.ABC):
         self.unswept_blocks: dict[BlockKey, None] = {}  # Accepted, and not yet compared with the manifest.
         self.unreadable_files: dict[FileRef, FileRanges] = {}  # With the read that failed.
         self.cleanup_failures: dict[BlockKey, str] = {}  # Why a listing or a deletion failed.
-        self.pending_deletions = OrderedDict[FileRef, float]()  # With the time when each was found.
+        self.pending_deletions = OrderedDict[FileRef, None]()
         self._copies_in_flight: Counter[FileRef] = Counter()
 
     @property
@@ -52,6 +50,10 @@ class Inventory(abc.ABC):
     @abc.abstractmethod
     async def check_files(self, files: Sequence[FileRef]) -> list[FileState]:
         """Answer HELD only for files that are durable now."""
+
+    async def look_up_files(self, files: Sequence[FileRef]) -> list[FileState]:
+        """Like `check_files`, but never answer ABSENT from memory (R22)."""
+        return await self.check_files(files)
 
     @abc.abstractmethod
     async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
@@ -114,16 +116,14 @@ class Inventory(abc.ABC):
 
     def schedule_deletions(self, files: Iterable[FileRef]) -> None:
         """Queue those of the stored `files` that the retention table refuses."""
-        for file in filter(self.retention.is_refused, files):
-            self.pending_deletions.setdefault(file, get_time())
+        self.pending_deletions.update(dict.fromkeys(filter(self.retention.is_refused, files)))
 
-    async def delete_files_found_before(self, time: float) -> None:
-        pending = self.pending_deletions
-        while batch := [file for file in islice(pending, DELETE_BATCH_FILES) if pending[file] < time]:
-            for file in batch:
-                del pending[file]
-            for file, error in (await self._delete_files(batch)).items():
-                self.cleanup_failures[file.campaign, file.block] = str(error)
+    async def delete_files(self, files: list[FileRef]) -> None:
+        """Delete `files`, which are in `pending_deletions`."""
+        for file in files:
+            del self.pending_deletions[file]
+        for file, error in (await self._delete_files(files)).items():
+            self.cleanup_failures[file.campaign, file.block] = str(error)
 
     def _apply_retention(self, new_files: Sequence[FileRef]) -> None:
         """A retention update may have arrived while `new_files` were being written."""

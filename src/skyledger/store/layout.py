@@ -1,9 +1,7 @@
-"""Paths in a store's directory. A name encodes the whole `FileRef`, so listing rebuilds the index.
-
-Complete files share one directory, so that one fsync commits any number of them.
-"""
+"""Paths in a store's directory. A name encodes the whole `FileRef`, so listing rebuilds the index."""
 
 import re
+import zlib
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import NO_BLOCK, RING_SIZE, FileKind, FileRef
@@ -13,11 +11,15 @@ FILES_DIRECTORY = "files"
 PARTIAL_DIRECTORY = "partial"  # Files that arrive in pieces. They survive a restart.
 TEMPORARY_DIRECTORY = "temporary"  # Emptied at each start.
 QUARANTINE_DIRECTORY = "quarantine"
+UNREADABLE_DIRECTORY = "unreadable"
+# A default ext4 directory is full at 3.6M of these names. This many hold more than ext4 has inodes.
+SUBDIRECTORY_COUNT = 4096
 MONITOR_PROBE_PATH = f"{TEMPORARY_DIRECTORY}/monitor"
 MAX_FILE_BYTES = 1 << 40
 MAX_NUMBER = 1 << 32
 
 _CAMPAIGN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+_SUBDIRECTORY_NAME = re.compile(r"[0-9a-f]{3}")
 _KIND_NAMES = {kind: kind.name.lower() for kind in FileKind}
 
 
@@ -46,6 +48,15 @@ def format_path(file: FileRef, directory: str = FILES_DIRECTORY) -> str:
     return f"{directory}/{prefix}+{_KIND_NAMES[file.kind]}+{file.digest.hex()}+{file.size}{suffix}"
 
 
+def format_subdirectory(file: FileRef) -> str:
+    """A block's files share fsyncs. Consecutive blocks, which may all be large, share no directory."""
+    return f"{FILES_DIRECTORY}/{(zlib.crc32(file.campaign.encode()) + file.block) % SUBDIRECTORY_COUNT:03x}"
+
+
+def format_nested_path(file: FileRef) -> str:
+    return format_path(file, format_subdirectory(file))
+
+
 def format_partial_path(file: FileRef) -> str:
     return format_path(file, PARTIAL_DIRECTORY)
 
@@ -64,6 +75,11 @@ def parse_name(name: str) -> FileRef | None:
 
 def list_files(disk: Disk, directory: str) -> list[FileRef]:
     return [file for name in disk.list_directory(directory) if (file := parse_name(name))]
+
+
+def list_nested_files(disk: Disk) -> list[FileRef]:
+    names = filter(_SUBDIRECTORY_NAME.fullmatch, disk.list_directory(FILES_DIRECTORY))
+    return [file for name in names for file in list_files(disk, f"{FILES_DIRECTORY}/{name}")]
 
 
 def create_directories(disk: Disk) -> None:

@@ -5,15 +5,13 @@ import logging
 from collections.abc import Iterable, Sequence
 from random import Random
 
-from skyledger.blobs.filesystem import LocalBlobStore
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.concurrency import Batcher
+from skyledger.store.directory import StoreDirectory
 from skyledger.store.inventory import Inventory
-from skyledger.store.layout import FILES_DIRECTORY, format_path, list_files
-from skyledger.store.quarantine import quarantine_file
-from skyledger.store.stored_files import FileFault, StoredFiles
+from skyledger.store.stored_files import FileFault
 from skyledger.system.disk import Disk
 
 logger = logging.getLogger(__name__)
@@ -23,12 +21,11 @@ _INDEXED_STATES = (FileState.HELD, FileState.UNREADABLE)
 
 class LocalInventory(Inventory):
     is_site_wide = False
+    deletion_batch_size = 1024
 
     def __init__(self, tasks: asyncio.TaskGroup, disk: Disk, random: Random) -> None:
         super().__init__(random)
-        self._disk = disk
-        self._blobs = LocalBlobStore(disk)
-        self._files = StoredFiles(self._blobs, format_path)
+        self._files = StoreDirectory(disk)
         # A file's value is the number of the commit that wrote it, or 0 if it was found at the start.
         self._blocks: dict[BlockKey, dict[FileRef, int]] = {}
         self._commit_count = 0
@@ -36,14 +33,17 @@ class LocalInventory(Inventory):
         self._commit_lock = asyncio.Lock()
 
     async def load_index(self) -> None:
-        files = await asyncio.to_thread(list_files, self._disk, FILES_DIRECTORY)
-        await asyncio.to_thread(self._blobs.sync_blobs, map(format_path, files))
+        files = await asyncio.to_thread(self._files.load_files)
+        await asyncio.to_thread(self._files.sync_files, files)
         self._add_files(files)
 
     def _add_files(self, files: Iterable[FileRef]) -> None:
         for file in files:
             self._blocks.setdefault((file.campaign, file.block), {})[file] = self._commit_count
             self.unreadable_files.pop(file, None)
+
+    def _is_indexed(self, file: FileRef) -> bool:
+        return file in self._blocks.get((file.campaign, file.block), ())
 
     def _remove_file(self, file: FileRef) -> bool:
         """Return whether `file` was in the index."""
@@ -53,6 +53,7 @@ class LocalInventory(Inventory):
         if not self._blocks[block]:
             del self._blocks[block]
         self.unreadable_files.pop(file, None)
+        self._files.forget_file(file)
         return True
 
     def maintains_block(self, block: BlockKey) -> bool:
@@ -66,7 +67,7 @@ class LocalInventory(Inventory):
 
     def get_state(self, file: FileRef) -> FileState:
         state = super().get_state(file)
-        if state != FileState.REFUSED and file in self._blocks.get((file.campaign, file.block), ()):
+        if state != FileState.REFUSED and self._is_indexed(file):
             is_unreadable = self.unreadable_files and file in self.unreadable_files
             return FileState.UNREADABLE if is_unreadable else FileState.HELD
         return state
@@ -78,9 +79,9 @@ class LocalInventory(Inventory):
     async def _commit_batch(self, staged: list[tuple[FileRef, str]]) -> list[FileState]:
         files = [file for file, _ in staged]
         async with self._commit_lock:
-            await asyncio.to_thread(
-                self._blobs.install_files, [(path, format_path(file)) for file, path in staged]
-            )
+            indexed_files = set(filter(self._is_indexed, files))
+            unreadable_files = [file for file in dict.fromkeys(files) if file in self.unreadable_files]
+            await asyncio.to_thread(self._files.install_files, staged, indexed_files, unreadable_files)
             self._commit_count += 1
             self._add_files(files)
         self._apply_retention(files)
@@ -95,6 +96,26 @@ class LocalInventory(Inventory):
             for file, fault in faults.items():
                 await self._record_fault(FileRanges(file, [0], [0]), fault, commit_count)
         return [self.get_state(file) for file in files]
+
+    async def look_up_files(self, files: Sequence[FileRef]) -> list[FileState]:
+        """A listing can omit names without an error, so the index alone proves no absence."""
+        await self.check_files(files)
+        uncertain_files = await self._adopt_files(files)
+        return [FileState.UNREADABLE if file in uncertain_files else self.get_state(file) for file in files]
+
+    async def _adopt_files(self, files: Sequence[FileRef]) -> set[FileRef]:
+        """Index the whole `files` that are on the disk. Return those that prove neither a copy nor a loss."""
+        async with self._commit_lock:
+            files = [file for file in files if self.get_state(file) == FileState.ABSENT]
+            try:
+                faults = await asyncio.to_thread(self._files.adopt_files, files)
+            except OSError:
+                return set(files)
+            self._commit_count += 1
+            self._add_files(whole_files := [file for file, fault in faults.items() if fault is None])
+        self._apply_retention(whole_files)
+        # A corrupt file stays where it is, because an operator may still be copying it.
+        return {file for file, fault in faults.items() if fault == FileFault.UNREADABLE}
 
     def _find_faults(self, files: list[FileRef]) -> dict[FileRef, FileFault]:
         return {file: fault for file in files if (fault := self._files.check_file(file))}
@@ -128,10 +149,10 @@ class LocalInventory(Inventory):
             self.request_repair()
             if fault == FileFault.UNREADABLE:
                 self.unreadable_files[file] = request
-            else:
-                self._remove_file(file)
+                return
             if fault == FileFault.CORRUPT:
-                await asyncio.to_thread(quarantine_file, self._disk, file)
+                await asyncio.to_thread(self._files.quarantine_file, file)
+            self._remove_file(file)
 
     async def _delete_files(self, files: list[FileRef]) -> dict[FileRef, OSError]:
         errors = await asyncio.to_thread(self._files.remove_files, files)

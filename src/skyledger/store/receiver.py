@@ -16,13 +16,12 @@ from skyledger.store.inventory import Inventory
 from skyledger.store.layout import TEMPORARY_DIRECTORY, format_partial_path
 from skyledger.store.staging import MAX_PROBE_BYTES, StagingArea
 from skyledger.system.clock import get_time
-from skyledger.system.disk import Disk, is_disk_full
+from skyledger.system.disk import Disk
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
 SYNC_THREAD_COUNT = 8  # For one request. Concurrent fsyncs share a commit of the file system's journal.
-FULL_DISK_RETRY_S = 2.0
 MAX_PARTIAL_FILES = 16384
 PARTIAL_FILE_TIMEOUT_S = 48 * 3600.0
 SHORT_PARTIAL_FILE_TIMEOUT_S = 60.0
@@ -47,16 +46,7 @@ class FileReceiver:
         self._failed_write = (0, 0.0)  # The size and time of the largest file since the disk was writable.
 
     async def recover_directory(self) -> None:
-        """A new store cannot create its directories on a full disk, so it waits for free space."""
-        while True:
-            try:
-                await asyncio.to_thread(self._staging.prepare_directories)
-                break
-            except OSError as error:
-                if not is_disk_full(error):
-                    raise
-                logger.warning("cannot start until the disk has free space: %s", error)
-            await asyncio.sleep(FULL_DISK_RETRY_S)
+        await asyncio.to_thread(self._staging.prepare_directories)
         for file in await asyncio.to_thread(self._staging.list_partial_files):
             self._partial_files[file] = _PartialFile(None)
 

@@ -1,7 +1,7 @@
 """Which files a store refuses and deletes (R8).
 
-Only the latest campaign has an entry for each block. An earlier one has a summary, and a block of it gets
-its entry again, on request, for the duration of one sweep.
+Open campaigns and the latest have an entry for each block. Any other has a summary, and a block of it
+gets its entry again, on request, for the duration of one sweep.
 """
 
 import itertools
@@ -44,19 +44,16 @@ class RetentionTable:
         self.clear()
 
     def clear(self) -> None:
-        self.ledger_sequence = 0
+        self.ledger_sequence = self.history_token = 0
         self.is_loaded = False
         self._blocks: dict[BlockKey, Retention] = {}
         self._unnamed_packs: dict[BlockKey, set[FileRef]] = {}
         self._superseded_campaigns: dict[str, _SupersededCampaign] = {}
         self._requested_blocks: dict[BlockKey, None] = {}
 
-    def apply_update(self, update: RetentionUpdate) -> bool:
-        """Return whether `update` was applied. A leader that lags behind the table changes nothing."""
+    def apply_update(self, update: RetentionUpdate) -> None:
         self.is_loaded = True
-        if update.ledger_sequence < self.ledger_sequence:
-            return False
-        self.ledger_sequence = update.ledger_sequence
+        self.ledger_sequence, self.history_token = update.ledger_sequence, update.history_token
         for summary in update.superseded_campaigns:
             self._superseded_campaigns[summary.campaign] = _SupersededCampaign(summary)
         if update.superseded_campaigns:
@@ -65,7 +62,6 @@ class RetentionTable:
         for retention in update.blocks:
             self._blocks[retention.campaign, retention.block] = retention
             self._requested_blocks.pop((retention.campaign, retention.block), None)
-        return True
 
     def evict_if_superseded(self, block: BlockKey) -> None:
         if block[0] in self._superseded_campaigns:

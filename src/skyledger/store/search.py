@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import product
 from typing import NamedTuple
 
+from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHECK_FILES, CheckReply, FileState
 from skyledger.store.peers import StorePeers
@@ -23,6 +24,7 @@ class _Answer(NamedTuple):
 
 
 _Answers = dict[str, _Answer]  # By store.
+_CheckMethod = Method[list[FileRef], CheckReply]
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +51,9 @@ def select_searched_sites(
     return [site for site in sites if site in holder_sites]
 
 
-async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> list[SearchResult]:
+async def search_site(
+    peers: StorePeers, site: str, files: list[FileRef], method: _CheckMethod = CHECK_FILES
+) -> list[SearchResult]:
     """Ask the stores in batches, in each file's ranking order. Only an absent file involves them all."""
     placement = peers.placements[site]
     answers: dict[FileRef, _Answers] = {file: {} for file in files}
@@ -62,7 +66,7 @@ async def search_site(peers: StorePeers, site: str, files: list[FileRef]) -> lis
             for store in placement.rank_stores(get_file_key(file))[start : start + SEARCH_BATCH_SIZE]:
                 if (store in down_stores) == is_down:
                     by_store.setdefault(store, []).append(file)
-        await _ask_stores(peers, by_store, answers)
+        await _ask_stores(peers, method, by_store, answers)
         unresolved = [
             file
             for file in unresolved
@@ -84,10 +88,13 @@ def _spans_two_mounts(stores: list[str], placement: Placement) -> bool:
 
 
 async def _ask_stores(
-    peers: StorePeers, by_store: dict[str, list[FileRef]], answers: dict[FileRef, _Answers]
+    peers: StorePeers,
+    method: _CheckMethod,
+    by_store: dict[str, list[FileRef]],
+    answers: dict[FileRef, _Answers],
 ) -> None:
     async def ask_store(store: str) -> None:
-        reply = await peers.call_store(store, CHECK_FILES, by_store[store])
+        reply = await peers.call_store(store, method, by_store[store])
         if isinstance(reply, CheckReply):
             for file, state in zip(by_store[store], reply.states, strict=True):
                 answers[file][store] = _Answer(

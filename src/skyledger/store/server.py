@@ -12,6 +12,7 @@ from skyledger.protocol.store import (
     CHUNK_BYTES,
     ECHO_BYTES,
     FETCH_RANGES,
+    LOOK_UP_FILES,
     MAX_READ_BYTES,
     MAX_REQUEST_FILES,
     PACK_KINDS,
@@ -66,6 +67,7 @@ class FileServer:
         network.register_handler(READ_RANGES, self._read_ranges)
         network.register_handler(FETCH_RANGES, self._fetch_ranges)
         network.register_handler(CHECK_FILES, self._check_files)
+        network.register_handler(LOOK_UP_FILES, self._look_up_files)
 
     async def _put_pieces(self, caller: Identity, pieces: list[Piece]) -> list[FileState]:
         validate_files([piece.file for piece in pieces])
@@ -126,7 +128,13 @@ class FileServer:
 
     async def _check_files(self, _caller: Identity, files: list[FileRef]) -> CheckReply:
         validate_files(files)
-        states = await self._inventory.check_files(files)
+        return self._build_check_reply(await self._inventory.check_files(files))
+
+    async def _look_up_files(self, _caller: Identity, files: list[FileRef]) -> CheckReply:
+        validate_files(files)
+        return self._build_check_reply(await self._inventory.look_up_files(files))
+
+    def _build_check_reply(self, states: list[FileState]) -> CheckReply:
         token = self._inventory.contents_token if self._inventory.retention.is_loaded else None
         return CheckReply(
             states, token, self._inventory.is_site_wide, self._store_count, self._inventory.is_admitted

@@ -50,6 +50,7 @@ _Access = Callable[[list[FileRanges]], Awaitable[_Results]]
 
 class SiteInventory(Inventory):
     is_site_wide = True
+    deletion_batch_size = 2 * THREAD_COUNT  # A restore cannot recall a batch that has started.
 
     def __init__(
         self,

@@ -168,9 +168,11 @@ class SiteStorage(StoredFiles):
             raise OSError(errno.EEXIST, f"{probes[0].store} holds the recorded generation")
         for probe in probes:
             # A delayed write may replace one file of a later generation, so the other must remain.
-            with suppress(OSError):  # An unreadable file is replaced.
+            try:
                 if self.has_probe(Probe(probe.store, probe.nonce, probe.sequence + 1)):
                     continue
+            except OSError:  # R22: it may hold a later generation. The other file, or the next, suffices.
+                continue
             self.write_probe(probe)
             with suppress(OSError):  # The stores' own probes report a missing permission.
                 self.delete_old_probes(probe.store)

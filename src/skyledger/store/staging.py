@@ -76,7 +76,8 @@ class StagingArea:
         try:
             if (free_bytes := self._disk.get_free_bytes()) is not None and free_bytes < size:
                 return False
-            create_directories(self._disk)
+            for directory in (PARTIAL_DIRECTORY, TEMPORARY_DIRECTORY):
+                self._disk.make_directory(directory)
             with closing(self._disk.open_file(path, create=True)) as handle:
                 handle.write(0, bytes(min(size + PROBE_BYTES, MAX_PROBE_BYTES)))
                 handle.sync()

@@ -3,7 +3,7 @@
 import enum
 import errno
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
 from skyledger.blobs.interface import BlobStore, ThrottledError
 from skyledger.protocol.files import FileRef
@@ -41,15 +41,17 @@ class StoredFiles:
         try:
             return b"".join(self.read_buffers(request))
         except (CorruptFileError, OSError) as error:
-            return _classify_error(error)
+            return self._classify_error(request.file, error)
 
-    def check_file(self, file: FileRef) -> FileFault | None:
-        """Return the fault, if any, in the header or the size of `file`."""
+    def check_file(self, file: FileRef, *, reads_contents: bool = False) -> FileFault | None:
+        """Return the fault, if any, in the header or the size of `file`, or also in its contents."""
         try:
             with self._open_container(file) as container:
                 container.verify_size()
+                if reads_contents and container.compute_digest() != file.digest:
+                    return FileFault.CORRUPT
         except (CorruptFileError, OSError) as error:
-            return _classify_error(error)
+            return self._classify_error(file, error)
         return None
 
     def remove_files(self, files: Sequence[FileRef]) -> dict[FileRef, OSError]:
@@ -57,15 +59,25 @@ class StoredFiles:
         errors = {}
         for file in files:
             try:
-                self._blobs.delete_blob(self._format_key(file))
+                self._remove_file(file)
             except OSError as error:
                 errors[file] = error
         return errors
 
+    def _remove_file(self, file: FileRef) -> None:
+        self._blobs.delete_blob(self._format_key(file))
 
-def _classify_error(error: CorruptFileError | OSError) -> FileFault:
-    if isinstance(error, CorruptFileError):
-        return FileFault.CORRUPT
-    if error.errno in _RESOURCE_ERRNOS or isinstance(error, ThrottledError):
-        raise error
-    return FileFault.MISSING if error.errno in (errno.ENOENT, errno.ENOTDIR) else FileFault.UNREADABLE
+    def _is_absent(self, file: FileRef) -> bool:
+        """Confirm a failed lookup of `file`, unless the caller does that."""
+        return True
+
+    def _classify_error(self, file: FileRef, error: CorruptFileError | OSError) -> FileFault:
+        if isinstance(error, CorruptFileError):
+            return FileFault.CORRUPT
+        if error.errno in _RESOURCE_ERRNOS or isinstance(error, ThrottledError):
+            raise error
+        if error.errno in (errno.ENOENT, errno.ENOTDIR):
+            with suppress(OSError):
+                if self._is_absent(file):
+                    return FileFault.MISSING
+        return FileFault.UNREADABLE

@@ -31,16 +31,18 @@ def is_out_of_descriptors(error: BaseException) -> bool:
     return isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE)
 
 
-class File(Protocol):
+class ReadableFile(Protocol):
     def read(self, offset: int, size: int) -> bytes:
         """Return `size` bytes, or fewer at the end of the file."""
 
+    def get_size(self) -> int: ...
+
+
+class File(ReadableFile, Protocol):
     def write(self, offset: int, data: Buffer) -> None:
         """Write all of `data`. After an error, a prefix may have been written."""
 
     def truncate(self, size: int) -> None: ...
-
-    def get_size(self) -> int: ...
 
     def sync(self) -> None: ...
 
@@ -78,7 +80,7 @@ class Disk(Protocol):
         """On one host, disks with equal ids share their free space."""
 
 
-def read_range(file: File, offset: int, size: int) -> bytes:
+def read_range(file: ReadableFile, offset: int, size: int) -> bytes:
     """Like `File.read`, but a read that ends before the file does is an `OSError`, not corruption (R22)."""
     data = file.read(offset, size)
     if len(data) < size and len(data) < (stored_size := min(size, file.get_size() - offset)):

@@ -43,7 +43,6 @@ class LeaderContext:
     group: RaftGroup[CompletionResult | None]
     machine: RegistryMachine
     stores: StoreClient
-    node_started_at: float
     tasks: asyncio.TaskGroup
     is_rejoining: bool = False
     # Each is called for every site report, about five times per second.

@@ -2,8 +2,11 @@
 
 import asyncio
 import math
+import secrets
 import time
 from collections import deque
+
+from msgspec.structs import replace
 
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.leader import LeaderClient
@@ -106,7 +109,8 @@ class LedgerLink:
             # The first delta in a new cluster version switches the site's registry to that version (R14).
             version = self._replica.cluster_version
             with self._context.network.busy_marker:
-                entries = list(split_delta(self._replica.ledger.build_delta(base_sequence), version))
+                delta = self._replica.ledger.build_delta(base_sequence)
+                entries = list(split_delta(replace(delta, history_token=secrets.randbits(63)), version))
             for entry in entries:
                 await self._context.commit_entry(entry, version)
 

@@ -4,7 +4,6 @@ import asyncio
 import bisect
 import itertools
 import math
-import secrets
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
@@ -21,6 +20,7 @@ from skyledger.protocol.storage import (
     HEARTBEAT_INTERVAL_S,
     MAX_REQUESTED_BLOCKS,
     BlockKey,
+    LedgerPosition,
     Retention,
     RetentionUpdate,
     StoreHeartbeat,
@@ -89,7 +89,6 @@ class StoreMonitor:
         # The tokens of replaced machines that were still serving.
         self._predecessor_tokens: dict[str, int] = {}
         self._retention_log = RetentionLog(context.machine.ledger)
-        self._leader_token, self._initial_sequence = secrets.randbits(63), context.machine.ledger.sequence
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
         self.has_colocated_files = False  # Since the auditor last cleared it.
         self._binding = StorageBinding(context)
@@ -101,6 +100,9 @@ class StoreMonitor:
         context.problem_sources += [self._find_disk_problems, self._find_route_problems]
 
     async def receive_heartbeat(self, _caller: Identity, heartbeat: StoreHeartbeat) -> RetentionUpdate:
+        position = LedgerPosition(heartbeat.ledger_sequence, heartbeat.history_token)
+        if replaces_facts := not self._context.machine.has_passed_position(position):
+            await self._context.group.confirm_leadership()  # Otherwise this leader may be the outdated one.
         await self.store_list.admit_store(heartbeat)
         admitted_until = self._last_report_times[heartbeat.store] + REPLACE_COPIES_AFTER_S
         await self._incarnations.admit_replacement(heartbeat, admitted_until)
@@ -128,25 +130,29 @@ class StoreMonitor:
         else:
             self._degraded.pop(heartbeat.store, None)
         with self._context.network.busy_marker:  # A restarted store gets every block of the latest campaign.
-            update = self._retention_log.get_update(heartbeat.ledger_sequence)
+            update = self._retention_log.get_update(0 if replaces_facts else heartbeat.ledger_sequence)
         self._review_routes()
-        campaign = self._context.machine.ledger.latest_campaign
+        campaigns = self._context.machine.ledger.campaigns.values()
         update = msgspec.structs.replace(
             update,
             may_create_marker=may_create_marker,
             probed_sites=self._isolation.probed_sites,
             is_isolated=heartbeat.store in self._isolation.isolated_stores,
-            has_open_campaign=campaign is not None and not campaign.is_closed,
+            has_open_campaign=not all(campaign.is_closed for campaign in campaigns),
             admission_s=REPLACE_COPIES_AFTER_S,
             storage_generation=self._context.machine.storage_generation,
             generation_change=self._binding.advance_generation(heartbeat),
-            leader_token=self._leader_token,
-            initial_sequence=self._initial_sequence,
-            uptime_s=get_time() - self._context.node_started_at,
+            history_token=self._context.machine.history_token,
+            replaces_facts=replaces_facts,
         )
         if requested := list(self._describe_blocks(heartbeat.requested_blocks[:MAX_REQUESTED_BLOCKS])):
             return msgspec.structs.replace(update, blocks=update.blocks + requested)
         return update
+
+    async def confirm_history(self, _caller: Identity, position: LedgerPosition) -> bool:
+        """A leader that was suspended across a restore has the undone history, but no quorum."""
+        await self._context.group.confirm_leadership()
+        return self._context.machine.has_passed_position(position)
 
     def _review_routes(self) -> None:
         if (now := get_time()) - self._routes_reviewed_at >= HEARTBEAT_INTERVAL_S:
