@@ -104,8 +104,8 @@ class RegistryMachine:
                 self.campaigns[entry.campaign].record_failure(entry)
             case entries.BlockSealed(seal):
                 self.campaigns[seal.manifest.campaign].record_seal(seal)
-            case entries.BlockMatched(campaign, block, epoch):
-                self.campaigns[campaign].record_match(block, epoch)
+            case entries.BlockMatched(campaign, block, epoch, obstacle):
+                self.campaigns[campaign].record_match(block, epoch, obstacle)
             case Receipt():
                 self.campaigns[entry.seal.manifest.campaign].record_receipt(
                     entry, replaces_manifest=read_version(data) > 3

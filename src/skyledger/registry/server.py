@@ -15,6 +15,7 @@ from skyledger.protocol import (
     operator,
     reuse,
     sites,
+    software,
     storage,
     trace,
     work,
@@ -76,6 +77,9 @@ class RegistryServer:
         self._route_to_leader(sites.OFFER_BLOCK, lambda services: services.controller.receive_offer)
         self._route_to_leader(sites.CONFIRM_FILES, lambda services: services.publisher.confirm_files)
         self._route_to_leader(reuse.READ_SOURCE_BLOCKS, lambda services: services.reuser.read_source_blocks)
+        self._route_to_leader(
+            software.FIND_REUSE_OBSTACLES, lambda services: services.reuser.verifier.preview_obstacles
+        )
         self._route_to_leader(trace.QUERY_ROWS, lambda services: services.row_router.query_rows)
         self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda services: services.publisher.submit_campaign)
         self._route_to_leader(operator.PUBLISH_RELEASE, lambda services: services.publisher.publish_release)

@@ -177,7 +177,7 @@ class Repairer:
     async def _repair_packs(self, seal: Seal) -> Availability:
         return max(
             await self._context.stores.ensure_block_replicas(
-                [BlockFiles(seal.manifest, PACK_KINDS, LOCAL_FETCH_OPTIONS)]
+                [BlockFiles(seal.manifest, (*PACK_KINDS, FileKind.DOCUMENT), LOCAL_FETCH_OPTIONS)]
             )
         )
 
@@ -187,9 +187,9 @@ class Repairer:
         while log_indexes:
             entries = await self._context.group.read_entries(log_indexes[:BATCH_SIZE], READ_BATCH_BYTES)
             await self._context.wait_for_batch_turn(len(entries))
-            packs += [pack for data in entries for pack in decode_completion(data).packs]
+            packs += [pack for data in entries for pack in decode_completion(data).list_files()]
             del log_indexes[: len(entries)]
-        results = [Availability.HELD]
+        packs, results = list(dict.fromkeys(packs)), [Availability.HELD]  # Completions share records.
         while batch := packs[:BATCH_SIZE]:
             del packs[:BATCH_SIZE]
             await self._context.wait_for_batch_turn(len(batch))

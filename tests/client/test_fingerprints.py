@@ -1,0 +1,71 @@
+"""What a fingerprint takes from keys whose effects no record shows (R17.4, R18)."""
+
+import pytest
+from msgspec.structs import replace
+
+from skyledger.software.own_changes import find_changed_own_file
+from skyledger.software.records import UNOBSERVED_KEY, Record
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
+from skyledger.specs.reuse import Origin, ReuseSpec
+
+STAGE = StageSpec(("image",), function="stages:run", code_digest="a")
+
+
+def build_pipeline(code_digest_version=5, version="1", **keys):
+    return PipelineSpec(version, replace(STAGE, **keys), STAGE, code_digest_version=code_digest_version)
+
+
+def list_differences(earlier, current, waived_stages=()):
+    return ReuseSpec((), ()).list_differences(current, Origin("dr1", earlier, waived_stages), "image")
+
+
+def encode_files(**digests):
+    return Record({("content", f"{{pipeline}}/{name}"): value for name, value in digests.items()}).encode()
+
+
+def test_removing_shares_module_state_prevents_reuse():
+    shared = build_pipeline(shares_module_state=True)
+    assert list_differences(shared, build_pipeline(), ("image",)) == ["shares_module_state"]
+    assert list_differences(build_pipeline(), shared) == []
+    # An earlier release with such reused rows must still verify.
+    assert list_differences(build_pipeline(4, shares_module_state=True), build_pipeline(4)) == []
+
+
+def test_removing_an_unchecked_column_prevents_reuse():
+    unchecked = build_pipeline(unchecked_inputs=("row.path",))
+    assert list_differences(unchecked, build_pipeline()) == ["unchecked_inputs, which had row.path"]
+    assert list_differences(build_pipeline(), unchecked) == []
+
+
+def test_reuse_versions_waives_only_the_files_that_an_earlier_build_added():
+    earlier = build_pipeline(4, files=("a.csv", "run.sh"), files_digest="x", reachable_scripts={"b.sh": "0"})
+    current = build_pipeline(files=("a.csv",), files_digest="y")
+    assert list_differences(earlier, current) == ["files", "script b.sh"]
+    assert list_differences(earlier, current, ("image",)) == []
+    assert list_differences(build_pipeline(4, files=("a.csv",), files_digest="x"), current, ("image",)) == [
+        "files"
+    ]
+
+
+def test_waived_label_stands_for_the_nearest_ancestors_files():
+    older, nearest = (replace(build_pipeline(), submitted_files=encode_files(helper=text)) for text in "ab")
+    origins = (Origin("dr2", nearest, ("image",)), Origin("dr1", older, ("image",)))
+    reuse, current = ReuseSpec((), origins, {"image": ("1",)}), build_pipeline(version="2")
+    assert reuse.list_equivalent_pipelines(current, origins[1], "image") == [current, nearest]
+
+
+@pytest.mark.parametrize(
+    ("current", "observed_change", "unobserved_change"),
+    [
+        ({"read": "a", "other": "a"}, None, None),
+        ({"read": "a", "other": "b"}, None, "other"),
+        ({"read": "b", "other": "a"}, "read", "read"),
+        ({"other": "a"}, "read", "read"),
+        ({"read": "a", "other": "a", "missed": "a"}, "missed", "missed"),
+    ],
+)
+def test_record_is_compared_with_the_submitted_files(current, observed_change, unobserved_change):
+    observed = Record({("content", "{pipeline}/read"): "a", ("type", "{pipeline}/missed"): "absent"})
+    for record, name in ((observed, observed_change), (Record({UNOBSERVED_KEY: ""}), unobserved_change)):
+        changed = find_changed_own_file(record, encode_files(read="a", other="a"), encode_files(**current))
+        assert changed == (name and f"{{pipeline}}/{name}")
