@@ -1,20 +1,26 @@
 import pytest
+from msgspec.structs import replace
 
-from skyledger.ledger.machine import LedgerMachine
-from skyledger.ledger.retention import describe_retention
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
+from skyledger.ledger.retention import build_retention_update, describe_retention
 from skyledger.ledger.state import Ledger
+from skyledger.protocol.control import Cancel, FenceSite, ResumeSite
+from skyledger.protocol.files import FileKind
 from skyledger.protocol.ledger import (
     AddHolder,
     Checkpoint,
     CheckpointBlock,
     CreateCampaign,
     Move,
+    Proposal,
     Publish,
     Reassign,
     Receipt,
     Rejoin,
 )
 from skyledger.protocol.records import MoveReason, Release
+from skyledger.store.retention import RetentionTable
 from tests.ledger.fixtures import (
     BORDER,
     CAMPAIGN,
@@ -68,6 +74,7 @@ def test_only_the_owner_at_the_current_epoch_is_accepted(ledger):
     assert ledger.accept_blocks(LYRA, SEALS[I0]).refusal
     ledger.move_blocks(NORTHMOOR, LYRA, I0)
     ledger.move_blocks(LYRA, NORTHMOOR, I0, epoch=2)
+    ledger.apply_command(LYRA, Rejoin())
     assert ledger.accept_blocks(NORTHMOOR, SEALS[I0]).refusal
     assert ledger.accept_blocks(NORTHMOOR, build_seal(I0, epoch=3)).refusal is None
 
@@ -85,6 +92,48 @@ def test_receipt_must_be_another_sites_for_this_manifest(ledger, receipt):
     assert ledger.apply_command(
         NORTHMOOR, Checkpoint(CAMPAIGN, [CheckpointBlock(SEALS[I0], receipt)])
     ).refusal
+
+
+def fence_lyra(ledger, is_by_operator):
+    if is_by_operator:
+        assert ledger.commit_action(FenceSite(LYRA), WESTHAVEN) is None
+    else:
+        assert ledger.move_blocks(LYRA, WESTHAVEN).refusal is None
+
+
+@pytest.mark.parametrize("is_by_operator", [False, True])
+def test_receipt_counts_for_nothing_while_its_site_is_fenced(ledger, is_by_operator):
+    ledger.accept_blocks(NORTHMOOR, SEALS[I1])
+    fence_lyra(ledger, is_by_operator)
+    assert ledger.accept_blocks(NORTHMOOR, SEALS[I0], SEALS[I1]).offending_blocks == (I0,)
+    if is_by_operator:
+        ledger.commit_action(ResumeSite(LYRA))
+    else:
+        ledger.apply_command(LYRA, Rejoin())
+    assert ledger.accept_blocks(NORTHMOOR, SEALS[I0]).refusal is None
+
+
+def test_checkpoint_of_version_4_keeps_the_receipt_of_a_fenced_site(ledger):
+    fence_lyra(ledger, is_by_operator=True)
+    command = Checkpoint(CAMPAIGN, [CheckpointBlock(SEALS[I0], Receipt(SEALS[I0], LYRA, True))])
+    ledger.machine.apply(9, PROPOSAL_CODEC.encode(Proposal(NORTHMOOR, 0.0, command), 4))
+    assert ledger.campaign.records[I0].holders == (NORTHMOOR, LYRA)
+
+
+def test_open_campaign_keeps_its_inputs_beside_a_later_one(ledger):
+    def list_refused_blocks():
+        table.apply_update(build_retention_update(facts, table.ledger_sequence))
+        packs = {block: replace(seal.manifest, kind=FileKind.INPUT) for block, seal in SEALS.items()}
+        return sorted(block for block, pack in packs.items() if table.is_refused(pack))
+
+    facts, table = ledger.machine.ledger, RetentionTable()
+    facts.sequence += 1
+    facts.campaigns["later"] = Campaign(build_spec(name="later"), facts.sequence)
+    assert list_refused_blocks() == []
+    ledger.accept_blocks(NORTHMOOR, SEALS[I0], SEALS[BORDER], SEALS[P0])
+    assert list_refused_blocks() == [P0, I0]
+    ledger.commit_action(Cancel())
+    assert list_refused_blocks() == sorted(SEALS)
 
 
 def test_reassignment_revokes_only_the_previous_owners_readers():

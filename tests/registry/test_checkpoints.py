@@ -53,6 +53,19 @@ def test_only_frontier_images_cross_a_link():
     assert site.ledger.list_accepted_blocks() == [P0, I0, BORDER]
 
 
+@pytest.mark.parametrize("is_receipt_late", [False, True])
+def test_blocks_with_the_receipt_of_a_fenced_site_are_offered_again(is_receipt_late):
+    _, planner = build_planner([I0, I1, BORDER, P0, P1])
+    handoffs = planner.start_handoffs([LYRA], 0.0)
+    finish_handoffs(planner, [] if is_receipt_late else handoffs)
+    planner.set_fenced_sites(frozenset([LYRA]))
+    planner.start_handoffs([], 1.0)
+    finish_handoffs(planner, handoffs if is_receipt_late else [])
+    assert planner.select_checkpoint() == []
+    finish_handoffs(planner, planner.start_handoffs(PEERS, 2.0))
+    assert [item.receipt.site for item in planner.select_checkpoint()] == [WESTHAVEN] * 5
+
+
 def test_slow_frontier_does_not_delay_the_last_checkpoint():
     site, planner = build_planner([I0, I1, BORDER, P0])
     handoffs = planner.start_handoffs(PEERS, 0.0)

@@ -166,7 +166,10 @@ class LedgerMachine:
         campaign = self._get_campaign(command.campaign)
         _refuse_if_abandoned(campaign)
         checkpoint = {item.seal.manifest.block: item for item in command.blocks}
-        if offending_blocks := rules.find_offending_blocks(campaign, site, checkpoint):
+        fenced_sites = (
+            self.ledger.site_modes.all_fenced if self._entry_version > 4 else ()
+        )  # As first applied.
+        if offending_blocks := rules.find_offending_blocks(campaign, site, checkpoint, fenced_sites):
             refused_count = campaign.header.refused_checkpoint_count + 1
             campaign.header = replace(campaign.header, refused_checkpoint_count=refused_count)
             raise _RefusalError(

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import defaultdict
+from collections.abc import Iterator
 
 from pyroaring import BitMap
 
@@ -16,22 +17,26 @@ def build_retention_update(ledger: Ledger, base_sequence: int) -> RetentionUpdat
     campaigns = list(ledger.campaigns.values())
     # Pruning one campaign can release packs of those that were pruned before it.
     has_new_prune = any(campaign.prune_sequence > base_sequence for campaign in campaigns)
-    summaries = tuple(
-        describe_campaign_retention(campaign)
-        for campaign, successor in itertools.zip_longest(campaigns, campaigns[1:])
-        if (has_new_prune and campaign.is_pruned)
-        or (successor and successor.creation_sequence > base_sequence)
-    )
-    retentions = []
-    if (campaign := ledger.latest_campaign) and not campaign.is_pruned:
-        changed = campaign.list_changed_records(base_sequence)
-        blocks = {record.block for record in changed if record.seal or record.epoch > 1}
-        # Accepting a reader can release its inputs.
-        for block in sorted(blocks.union(*(campaign.graph.inputs[block] for block in blocks))):
-            retention = describe_retention(ledger, campaign, block)
-            if block in blocks or retention.drops_intermediates:
-                retentions.append(retention)
-    return RetentionUpdate(ledger.sequence, retentions, summaries)
+    summaries, retentions = [], list[Retention]()
+    for campaign, successor in itertools.zip_longest(campaigns, campaigns[1:]):
+        if not (campaign.is_closed and (successor or campaign.is_pruned)):
+            retentions += _list_changed_retentions(ledger, campaign, base_sequence)
+        # The action that closes a campaign raises its `work_sequence`.
+        elif (has_new_prune and campaign.is_pruned) or (
+            successor and max(successor.creation_sequence, campaign.work_sequence) > base_sequence
+        ):
+            summaries.append(describe_campaign_retention(campaign))
+    return RetentionUpdate(ledger.sequence, retentions, tuple(summaries))
+
+
+def _list_changed_retentions(ledger: Ledger, campaign: Campaign, base_sequence: int) -> Iterator[Retention]:
+    changed = campaign.list_changed_records(base_sequence)
+    blocks = {record.block for record in changed if record.seal or record.epoch > 1}
+    # Accepting a reader can release its inputs.
+    for block in sorted(blocks.union(*(campaign.graph.inputs[block] for block in blocks))):
+        retention = describe_retention(ledger, campaign, block)
+        if block in blocks or retention.drops_intermediates:
+            yield retention
 
 
 def describe_retention(ledger: Ledger, campaign: Campaign, block: int) -> Retention:

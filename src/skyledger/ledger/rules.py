@@ -1,6 +1,6 @@
 """The conditions for accepting, revoking and publishing (R5 to R7, R10)."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.files import hash_manifests
@@ -10,9 +10,16 @@ from skyledger.protocol.records import BlockRecord
 CheckpointBlocks = Mapping[int, CheckpointBlock]
 
 
-def find_offending_blocks(campaign: Campaign, site: str, checkpoint: CheckpointBlocks) -> list[int]:
+def find_offending_blocks(
+    campaign: Campaign, site: str, checkpoint: CheckpointBlocks, fenced_sites: Collection[str]
+) -> list[int]:
     """Return the blocks that prevent the ledger from applying `site`'s checkpoint."""
-    return [block for block in checkpoint if not is_acceptable(campaign, site, checkpoint, block)]
+    return [
+        block
+        for block, item in checkpoint.items()
+        if not is_acceptable(campaign, site, checkpoint, block)
+        or has_void_receipt(campaign, item, fenced_sites)
+    ]
 
 
 def select_acceptable_blocks(
@@ -75,6 +82,11 @@ def is_held_elsewhere(campaign: Campaign, site: str, checkpoint: CheckpointBlock
         and item.receipt.site != site
         and (item.receipt.has_inputs or not needs_inputs)
     )
+
+
+def has_void_receipt(campaign: Campaign, item: CheckpointBlock, fenced_sites: Collection[str]) -> bool:
+    """R6: a fenced site may never return. A repeated checkpoint needs no receipt."""
+    return item.receipt.site in fenced_sites and campaign.records[item.seal.manifest.block].seal is None
 
 
 def is_movable(campaign: Campaign, previous_owner: str, move: Move) -> bool:

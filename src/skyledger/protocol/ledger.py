@@ -152,6 +152,11 @@ class SiteModes(Message, frozen=True):
     fenced: tuple[str, ...] = ()  # The sites that an operator has fenced and not yet resumed.
     drained: tuple[str, ...] = ()
 
+    @property
+    def all_fenced(self) -> frozenset[str]:
+        """The sites that a site or an operator has fenced. Their receipts count for nothing (R6)."""
+        return frozenset(self.silent + self.fenced)
+
     def is_disabled(self, site: str) -> bool:
         """Return whether an operator has barred `site` from taking blocks."""
         return site in self.fenced or site in self.drained

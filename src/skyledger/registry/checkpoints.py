@@ -45,6 +45,7 @@ class CheckpointPlanner:
     def __init__(self, campaign: SiteCampaign, store_counts: Mapping[str, int]) -> None:
         self.campaign = campaign
         self.low_space_sites: set[str] = set()
+        self._fenced_sites: frozenset[str] = frozenset()
         self._links = {site: OutboundLink(store_count) for site, store_count in store_counts.items()}
         self._handoffs: dict[Offer, list[Handoff]] = {}  # The oldest first, and at most one for each site.
         self._seals: dict[int, Seal] = {}  # `campaign.seals`, as of the last call.
@@ -65,6 +66,7 @@ class CheckpointPlanner:
         self, live_sites: Sequence[str], now: float, ranks: Mapping[int, int] | None = None
     ) -> list[Handoff]:
         """`ranks` numbers the site's blocks, and lists them, in the order in which the site runs them."""
+        live_sites = [site for site in live_sites if site not in self._fenced_sites]
         sites = [site for site in live_sites if now - self._links[site].failed_at > FAILURE_BACKOFF_S]
         self._follow_campaign()
         if sites != self._sites:  # A block is exported only to a site that is live.
@@ -85,6 +87,13 @@ class CheckpointPlanner:
                 del self._dirty_blocks[block]
         return started
 
+    def set_fenced_sites(self, sites: frozenset[str]) -> None:
+        """R6: the ledger refuses the receipts of `sites`, so their blocks are offered again."""
+        if sites != self._fenced_sites:
+            self._fenced_sites = sites
+            self._receipts = {block: item for block, item in self._receipts.items() if item.site not in sites}
+            self._mark_dirty(self._seals)
+
     def record_traffic(self, site: str, received_bytes: int, reported_at: float) -> None:
         """Record the total that the stores of `site` report to have received from this site."""
         self._links[site].record_traffic(received_bytes, reported_at)
@@ -94,7 +103,9 @@ class CheckpointPlanner:
         self._links[handoff.site].record_delivery(handoff, now)
         if self._seals.get(block := handoff.offer.seal.manifest.block) == handoff.offer.seal:
             self._failures.pop(block, None)
-            if receipt.has_inputs or block not in self._receipts:
+            if receipt.site in self._fenced_sites:
+                self._mark_dirty([block])
+            elif receipt.has_inputs or block not in self._receipts:
                 self._receipts[block] = receipt
 
     def fail_handoff(self, handoff: Handoff, cause: str, now: float) -> None:

@@ -3,10 +3,10 @@
 from pyroaring import BitMap
 
 from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune
-from skyledger.protocol.ledger import Reassign, SiteModes
+from skyledger.protocol.ledger import Checkpoint, Reassign, SiteModes
 from skyledger.protocol.operator import Status
 from tests.simulation.invariants.files import FileIndex
-from tests.simulation.invariants.ledger import LedgerChecker
+from tests.simulation.invariants.ledger import LedgerChecker, LedgerFacts
 from tests.simulation.invariants.registry import RegistryChecker
 from tests.simulation.invariants.violations import check_rule
 
@@ -30,6 +30,12 @@ class ControlChecker:
             is_barred = move.owner in (*self.modes.drained, *self.modes.fenced)
             is_allowed = move.owner == command.previous_owner or not is_barred
             check_rule("drain", is_allowed, "%s was applied under %s", move, self.modes)
+
+    def check_receipts(self, command: Checkpoint, previous: LedgerFacts) -> None:
+        for item in command.blocks:
+            is_fenced = item.receipt.site in (*self.modes.silent, *self.modes.fenced)
+            is_repeated = previous[command.campaign].get_manifest(item.seal.manifest.block)
+            check_rule("R6", is_repeated or not is_fenced, "%s counted under %s", item.receipt, self.modes)
 
     def check_acknowledgement(self, request: CommitAction) -> None:
         campaigns = self._ledger.facts

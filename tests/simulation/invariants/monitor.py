@@ -10,7 +10,7 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
 from skyledger.protocol.control import COMMIT_ACTION, CommitAction
-from skyledger.protocol.ledger import Decision, Reassign
+from skyledger.protocol.ledger import Checkpoint, Decision, Reassign
 from skyledger.protocol.operator import GET_STATUS, PUBLISH_RELEASE
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.work import REPORT_WORK, Completion, CompletionResult, Lease
@@ -77,6 +77,8 @@ class Monitor:
             )
             if decision.refusal:
                 self.event_counts[f"refused {type(proposal.command).__name__}"] += 1
+            elif isinstance(proposal.command, Checkpoint):
+                self.control.check_receipts(proposal.command, previous)
             elif isinstance(proposal.command, Reassign):
                 self._check_move(proposal.command, previous)
             elif isinstance(proposal.command, CommitAction):

@@ -84,6 +84,7 @@ class Checkpointer:
         if self._planner is None or self._planner.campaign is not campaign:
             store_counts = {name: len(site.stores) for name, site in self._context.cluster.sites.items()}
             self._planner = CheckpointPlanner(campaign, store_counts)
+        self._planner.set_fenced_sites(self._context.machine.ledger.site_modes.all_fenced)
         return self._planner
 
     async def _start_handoffs(self) -> None:
@@ -114,6 +115,8 @@ class Checkpointer:
 
     async def _request_receipt(self, handoff: Handoff) -> Receipt:
         while self._peers.is_connected(handoff.site):
+            if handoff.site in self._context.machine.ledger.site_modes.all_fenced:
+                raise RpcError(ErrorCode.UNAVAILABLE, f"{handoff.site} is fenced")
             reply = await self._peers.call_leader(
                 handoff.site, OFFER_BLOCK, handoff.offer, timeout_s=2 * OFFER_HOLD_S
             )
