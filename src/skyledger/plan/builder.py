@@ -58,6 +58,7 @@ def assemble_plan(
     first_cells = np.searchsorted(cells, shards.compute_cell_ranges(extent_order)[0])
     limits.SHARD_INPUTS.check_count(np.add.reduceat(job_counts, first_cells).max() * patches_per_image)
     graph = _build_graph(scan, shards, exposures, sky.patch_order, extent_order)
+    limits.BLOCK_JOBS.check_count(max(graph.job_counts))
     return Plan(graph, pipeline, sky.patch_order, camera, exposures, shards, scan.patches)
 
 

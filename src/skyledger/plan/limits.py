@@ -24,5 +24,7 @@ PATCH_JOBS = Limit(12 * 4**11, "patch jobs", "lower sky.patch_order")  # The who
 EXPOSURE_OVERLAPS = Limit(50_000_000, "patches around the detectors of one exposure", "lower sky.patch_order")
 SHARDS = Limit(100_000, "shards", f"{_COARSER_SHARDS}, or raise sky.shard_jobs")
 SHARD_INPUTS = Limit(100_000_000, "patch inputs in one shard", "lower sky.shard_jobs or sky.patch_order")
+# A block's packs share a directory, a job can add two, and a default ext4 directory is full at 3.6M.
+BLOCK_JOBS = Limit(1_000_000, "jobs in one block", "lower sky.shard_jobs, or raise sky.shard_order")
 EXTENTS = Limit(4_000_000, "distinct image extents", _COARSER_SHARDS)
 EXTENT_CELLS = Limit(20_000_000, "overlaps between image extents and shards", _COARSER_SHARDS)
