@@ -16,6 +16,7 @@ class CrashError(Exception):
 class Inode:
     data: bytes = b""
     synced_data: bytes = b""
+    dropped_range: slice | None = None  # Its fsync failed, so it is in the cache only, and stays there.
 
 
 @dataclass
@@ -40,7 +41,13 @@ class CrashingFile:
 
     def sync(self) -> None:
         self.disk.count_operation()
-        self.inode.synced_data = self.inode.data
+        data = bytearray(self.inode.data)
+        if dropped_range := self.inode.dropped_range:
+            data[dropped_range] = bytes(len(data[dropped_range]))
+        self.inode.synced_data = bytes(data)
+
+    def evict_cache(self) -> None:
+        self.inode.data, self.inode.dropped_range = self.inode.synced_data, None
 
     def close(self) -> None:
         pass

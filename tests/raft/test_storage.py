@@ -201,3 +201,31 @@ def test_fsync_that_reports_a_full_disk_is_fatal(monkeypatch):
     monkeypatch.setattr(CrashingFile, "sync", fail_sync)
     with pytest.raises(SyncFailedError):
         store_pending_changes(node)
+
+
+@pytest.mark.parametrize("can_truncate", [False, True])
+def test_frame_whose_fsync_failed_is_not_taken_for_durable_after_a_restart(can_truncate, monkeypatch):
+    def fail_sync(file):
+        file.inode.dropped_range = slice(len(file.inode.synced_data), len(file.inode.data))
+        raise OSError(errno.EIO, "Input/output error")
+
+    node, _ = create_node([])
+    files = node.disk.copy_contents()
+    apply_operation(node, "append", 11)
+    with monkeypatch.context() as patch:
+        patch.setattr(CrashingFile, "sync", fail_sync)
+        if not can_truncate:
+            patch.setattr(CrashingFile, "truncate", lambda file, _size: fail_sync(file))
+        with pytest.raises(SyncFailedError):
+            store_pending_changes(node)
+    assert (node.disk.copy_contents() == files) == can_truncate
+    node.start_process()
+    for value in (12, 13):
+        apply_operation(node, "append", value)
+        store_pending_changes(node)
+    acknowledged_contents = read_contents(node)
+    for inode in node.disk.inodes.values():
+        CrashingFile(node.disk, inode).evict_cache()
+    node.lose_power()
+    node.start_process()
+    assert (node.state.status, read_contents(node)) == (Status.RECOVERING, acknowledged_contents)

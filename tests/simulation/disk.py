@@ -148,6 +148,9 @@ class SimulatedFile:
         self._disk.device.queue_sync()
         self._disk.observe_sync(self._path, [change.data for change in changes if change.data])
 
+    def evict_cache(self) -> None:
+        self._get_inode()
+
     def close(self) -> None:
         self._get_inode()
         self._inode = None

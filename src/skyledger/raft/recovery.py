@@ -54,16 +54,14 @@ def scan_log(directory: GroupDirectory) -> RecoveredLog:
 def recover_log(directory: GroupDirectory) -> RecoveredLog:
     """Make the result of `scan_log` durable, and delete everything else. R22: all reads succeed first."""
     directory.create_directory()
+    _flush_last_segment(directory)
     log = scan_log(directory)
     if log.corruption:
         logger.warning("%s: starting blank: %s", directory.name, log.corruption)
         directory.set_blank()
-    for number, frames in log.segments.items():
-        with closing(directory.disk.open_file(path := directory.get_path(SEGMENT, number))) as file:
-            if (end_offset := frames[-1].end_offset if frames else 0) < file.get_size():
-                file.truncate(end_offset)
-            with convert_sync_error(path):
-                file.sync()  # A killed process may have left its last frame in the page cache only.
+    if log.segments:
+        number, frames = next(reversed(log.segments.items()))
+        _truncate_segment(directory, number, frames[-1].end_offset if frames else 0)
     for number in directory.list_numbers(SEGMENT):
         if number not in log.segments:
             directory.remove_file(SEGMENT, number)
@@ -122,6 +120,26 @@ def summarize_log(directory: GroupDirectory, runtime_disk: Disk | None = None) -
         is_voter,
         summary.is_blank,
     )
+
+
+def _flush_last_segment(directory: GroupDirectory) -> None:
+    """The previous process may have left its last frame in the page cache only.
+
+    If its fsync failed, Linux keeps those pages as clean. They read well, and no later fsync writes them.
+    """
+    for number in directory.list_numbers(SEGMENT)[-1:]:
+        with closing(directory.disk.open_file(path := directory.get_path(SEGMENT, number))) as file:
+            with convert_sync_error(path):
+                file.sync()
+            file.evict_cache()
+
+
+def _truncate_segment(directory: GroupDirectory, number: int, size: int) -> None:
+    with closing(directory.disk.open_file(path := directory.get_path(SEGMENT, number))) as file:
+        if size < file.get_size():
+            file.truncate(size)
+            with convert_sync_error(path):
+                file.sync()
 
 
 def _scan_segments(directory: GroupDirectory) -> RecoveredLog:

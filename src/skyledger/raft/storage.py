@@ -16,7 +16,7 @@ from skyledger.raft.directory import (
     convert_sync_error,
     get_runtime_path,
 )
-from skyledger.raft.errors import CorruptionError
+from skyledger.raft.errors import CorruptionError, SyncFailedError
 from skyledger.raft.frames import Frame, RecordT, open_required_file, read_frame, write_frame
 from skyledger.raft.log import Payload, Snapshot, StoredPayloads
 from skyledger.raft.nonces import build_nonce, get_incarnation
@@ -296,8 +296,14 @@ def _store_frame(
         if file.get_size() < offset:
             raise CorruptionError(f"{path}: file is shorter than the {offset} bytes written to it")
         frame = write_frame(file, path, offset, record, contents)
-        with convert_sync_error(path):
-            file.sync()
+        try:
+            with convert_sync_error(path):
+                file.sync()
+        except SyncFailedError:
+            # Nothing relies on the frame. On ext4, its blocks can otherwise stay unreadable until a remount.
+            with suppress(OSError):
+                file.truncate(offset)
+            raise
     if offset == 0:
         directory.sync_directory()
     return frame

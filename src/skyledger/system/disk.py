@@ -46,6 +46,9 @@ class File(ReadableFile, Protocol):
 
     def sync(self) -> None: ...
 
+    def evict_cache(self) -> None:
+        """Call after `sync`, so that later reads return what the device has stored."""
+
     def close(self) -> None: ...
 
 
@@ -147,6 +150,9 @@ class LocalFile:
         # of growing the page cache.
         if (released_bytes := self.get_size() - CACHED_TAIL_BYTES) > 0:
             os.posix_fadvise(self._descriptor, 0, released_bytes, os.POSIX_FADV_DONTNEED)
+
+    def evict_cache(self) -> None:
+        os.posix_fadvise(self._descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
     def close(self) -> None:
         os.close(self._descriptor)

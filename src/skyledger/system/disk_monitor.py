@@ -56,6 +56,7 @@ class _TrackedFile:
         self.truncate = partial(run_call, "truncate", file.truncate)
         self.get_size = partial(run_call, "get_size", file.get_size)
         self.sync = partial(run_call, "sync", file.sync)
+        self.evict_cache = partial(run_call, "evict_cache", file.evict_cache)
         self.close = partial(run_call, "close", file.close)
 
 
