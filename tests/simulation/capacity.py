@@ -6,8 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any, ClassVar
 
-from skyledger.system.clock import get_time
-from tests.simulation.links import schedule_callback
+from tests.simulation.links import get_virtual_time, schedule_callback
 
 # CPU times on a core with `slowdown` 1. journal/finite-capacity.md compares them with real processes.
 CALLBACK_S = 20e-6
@@ -36,7 +35,7 @@ class RunQueue:
 
     def time(self) -> float:
         """Unlike the loop's clock, `time.monotonic` also advances during a callback."""
-        return max(self._busy_until, self._loop.time())
+        return max(self._busy_until, self._loop.virtual_time)
 
     def consume_time(self, duration_s: float) -> None:
         duration_s *= self.get_slowdown()
@@ -56,7 +55,7 @@ class RunQueue:
         self.get_slowdown = lambda: 0.0
 
     def _run_handles(self) -> None:
-        handles, deadline = self._handles, self._loop.time() + TIME_SLICE_S
+        handles, deadline = self._handles, self._loop.virtual_time + TIME_SLICE_S
         while handles and self._busy_until <= deadline:
             if self._loop.run_handle(handles.popleft()):
                 self.consume_time(CALLBACK_S)
@@ -79,7 +78,7 @@ class Device:
 
     @property
     def busy_s(self) -> float:
-        return self._queued_s - max(self._busy_until - get_time(), 0)
+        return self._queued_s - max(self._busy_until - get_virtual_time(), 0)
 
     def queue_sync(self) -> None:
         """Block the current thread of a `ThreadPool` until the device has served it."""
@@ -112,10 +111,10 @@ class ThreadPool:
                 context.run(self._loop.start_thread, self._run_call, future, function)
 
     def _run_call(self, future: asyncio.Future, function: Callable[[], object]) -> None:
-        ThreadPool.thread_time = self._loop.time()
+        ThreadPool.thread_time = self._loop.virtual_time
         try:
             resolve_future = capture_outcome(future, function)
-            self._loop.call_at(ThreadPool.thread_time, self._finish_call, resolve_future)
+            self._loop.schedule_timer(ThreadPool.thread_time, self._finish_call, resolve_future)
         finally:
             ThreadPool.thread_time = None
 

@@ -10,8 +10,7 @@ from typing import TYPE_CHECKING
 from skyledger.net.disconnection import DisconnectionNotifier
 from skyledger.net.dispatch import ServerCall
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.system.clock import get_time
-from tests.simulation.links import Route, Stream, schedule_callback
+from tests.simulation.links import Route, Stream, get_virtual_time, schedule_callback
 
 if TYPE_CHECKING:
     from tests.simulation.network import SimulatedFabric, SimulatedNetwork
@@ -75,7 +74,7 @@ class Connection:
             self.send_frame(REPLY, 1, lambda: self.close("connection refused"))
         is_silent = not all(map(self._find_route, DIRECTIONS)) or (self.server and self.server.is_paused)
         if is_silent and self._keepalive_timer is None:
-            deadline = get_time() + KEEPALIVE_TIMEOUT_S
+            deadline = get_virtual_time() + KEEPALIVE_TIMEOUT_S
             self._keepalive_timer = schedule_callback(deadline, lambda: self.close("keepalive timeout"))
         elif not is_silent and self._keepalive_timer is not None:
             self._keepalive_timer.cancel()

@@ -8,8 +8,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
-from skyledger.system.clock import get_time
-
 LOCAL_DELAY_S = 0.0003
 REMOTE_DELAY_S = 0.075
 DETOUR_DELAY_S = 2.0
@@ -17,6 +15,11 @@ QUANTUM_BYTES = 64 << 10
 
 SitePair = tuple[str, str]
 Route = list[SitePair]
+
+
+def get_virtual_time() -> float:
+    """Unlike `get_time`, this includes the time for which the current process was suspended."""
+    return asyncio.get_running_loop().virtual_time
 
 
 def schedule_callback(deadline: float, callback: Callable[[], None]) -> asyncio.TimerHandle:
@@ -58,7 +61,9 @@ class _Link:
     def _start_quantum(self) -> None:
         stream = next(iter(self._queues))
         size = min(QUANTUM_BYTES, stream.queued_bytes)
-        schedule_callback(get_time() + size / self.bytes_per_s, lambda: self._finish_quantum(stream, size))
+        schedule_callback(
+            get_virtual_time() + size / self.bytes_per_s, lambda: self._finish_quantum(stream, size)
+        )
 
     def _finish_quantum(self, stream: Stream, size: int) -> None:
         queue = self._queues.pop(stream)
@@ -87,7 +92,7 @@ class Topology:
     def find_route(self, source: str, target: str) -> Route | None:
         if source == target or self._is_link_up((source, target)):
             return [(source, target)]
-        if get_time() < self.cut_times.get((source, target), float("inf")) + DETOUR_DELAY_S:
+        if get_virtual_time() < self.cut_times.get((source, target), float("inf")) + DETOUR_DELAY_S:
             return None
         routes = (list(itertools.pairwise((source, site, target))) for site in self._sites)
         return next((route for route in routes if all(map(self._is_link_up, route))), None)
@@ -98,7 +103,7 @@ class Topology:
         """Call `deliver` after `size` bytes have passed the slowest link of `route` and all its delays."""
 
         def propagate_frame() -> None:
-            arrival = get_time() + self.extra_delays_s.get(frozenset(names), 0.0)
+            arrival = get_virtual_time() + self.extra_delays_s.get(frozenset(names), 0.0)
             for source, target in route:
                 self.byte_counts[source, target] += size
                 if source == target:

@@ -74,6 +74,8 @@ class SimulatedProcess:
         self.name = name
         self.is_paused = False
         self.is_killed = False
+        self.clock_offset_s = 0.0  # The total time for which its monotonic clock has stopped.
+        self._suspension: tuple[float, list[tuple[float, int, _Handle]]] | None = None  # Start and timers.
         self.state_listeners: list[Callable[[], None]] = []
         self.deferred_handles: list[_Handle] = []
         self.blocked_calls: list[_Handle] | None = None  # Executor calls, while its threads are blocked.
@@ -107,7 +109,18 @@ class SimulatedProcess:
         self.is_paused = not self.is_killed
         self._notify_listeners()
 
+    def suspend(self) -> None:
+        """Pause the process and stop its monotonic clock, as in a suspended virtual machine."""
+        if self._suspension is None and not self.is_killed:
+            loop = asyncio.get_running_loop()
+            self._suspension = loop.virtual_time, loop.remove_timers(self)
+        self.pause()
+
     def resume(self) -> None:
+        if self._suspension:
+            loop, (started_at, timers), self._suspension = asyncio.get_running_loop(), self._suspension, None
+            self.clock_offset_s += (duration_s := loop.virtual_time - started_at)
+            loop.restore_timers(timers, duration_s)
         self.is_paused = False
         asyncio.get_running_loop().requeue_handles(self.deferred_handles)
         self.deferred_handles.clear()
@@ -145,6 +158,10 @@ def raise_if_killed() -> None:
         raise asyncio.CancelledError
 
 
+def _get_clock_offset(process: SimulatedProcess | None) -> float:
+    return process.clock_offset_s if process else 0.0
+
+
 def _is_killed(process: SimulatedProcess | None) -> bool:
     return process is not None and process.is_killed
 
@@ -154,7 +171,7 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         super().__init__()
         self._random = Random(f"executor-{seed}")
         self._timeout_s = timeout_s
-        self._now = 0.0
+        self.virtual_time = 0.0
         self._busy_iterations = 0
         self._timers: list[tuple[float, int, _Handle]] = []
         self._timer_sequence = itertools.count()  # Timers with equal deadlines fire in creation order.
@@ -165,7 +182,11 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         self.failures: list[BaseException] = []
 
     def time(self) -> float:
-        return self._now
+        return self.virtual_time - _get_clock_offset(_current_process.get(None))
+
+    def get_monotonic_time(self) -> float:
+        run_queue = current_run_queue.get(None)
+        return run_queue.time() - _get_clock_offset(get_current_process()) if run_queue else self.time()
 
     def run_forever(self) -> None:
         # Python 3.11 looks up the running loop with a getpid system call, which is slow in a sandbox.
@@ -183,12 +204,29 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         return handle
 
     def call_later(self, delay, callback, *args, context=None):
-        return self.call_at(self._now + delay, callback, *args, context=context)
+        return self.schedule_timer(self.virtual_time + delay, callback, *args, context=context)
 
     def call_at(self, when, callback, *args, context=None):
+        process = get_current_process() if context is None else context.get(_current_process)
+        return self.schedule_timer(when + _get_clock_offset(process), callback, *args, context=context)
+
+    def schedule_timer(self, when, callback, *args, context=None):
+        """Like `call_at`, but `when` is a `virtual_time`."""
         timer = _Handle(callback, args, contextvars.copy_context() if context is None else context)
         heapq.heappush(self._timers, (when, next(self._timer_sequence), timer))
         return timer
+
+    def remove_timers(self, process: SimulatedProcess) -> list[tuple[float, int, _Handle]]:
+        timers = [item for item in self._timers if item[2].context.get(_current_process) is process]
+        self._timers[:] = [
+            item for item in self._timers if item[2].context.get(_current_process) is not process
+        ]
+        heapq.heapify(self._timers)
+        return timers
+
+    def restore_timers(self, timers: list[tuple[float, int, _Handle]], delay_s: float) -> None:
+        for when, sequence, timer in timers:
+            heapq.heappush(self._timers, (when + delay_s, sequence, timer))
 
     def create_task(self, coro, *, context=None, **options):
         task = _Task(coro, next(self._task_sequence), loop=self, context=context, **options)
@@ -255,8 +293,10 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         tasks = self._failed_tasks | self._tasks
         failed_tasks = {task: process for task, process in tasks.items() if task._log_traceback}
         # A task may have failed just now, and have a waiter that is queued in an overloaded process.
-        deadline = self._now + EXCEPTION_RETRIEVAL_TIMEOUT_S
-        while self._now < deadline and not self.failures and any(t._log_traceback for t in failed_tasks):
+        deadline = self.virtual_time + EXCEPTION_RETRIEVAL_TIMEOUT_S
+        while (
+            self.virtual_time < deadline and not self.failures and any(t._log_traceback for t in failed_tasks)
+        ):
             self._timeout_s += RETRIEVAL_POLL_INTERVAL_S
             self.call_later(RETRIEVAL_POLL_INTERVAL_S, self.stop)
             self.run_forever()
@@ -272,7 +312,7 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         self.failures.append(SimulationError(f"tasks ignore cancellation: {list(self._tasks)}"))
 
     def _record_failure(self, error: BaseException, message: str) -> None:
-        error.add_note(f"{message} (virtual time {self._now:.6f} s)")
+        error.add_note(f"{message} (virtual time {self.virtual_time:.6f} s)")
         self.failures.append(error)
         if self.is_running():
             self.stop()
@@ -296,7 +336,9 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         if self._ready:
             self._busy_iterations += 1
             if self._busy_iterations > MAX_INSTANT_ITERATIONS:
-                self._now += 1e-6  # Code that polls for a deadline one rounding error away must progress.
+                self.virtual_time += (
+                    1e-6  # Code that polls for a deadline one rounding error away must progress.
+                )
             if self._busy_iterations == MAX_BUSY_ITERATIONS:
                 raise SimulationError(f"livelock: the loop is never idle, running {self._ready[0]}")
             return
@@ -304,15 +346,15 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         while self._timers and self._timers[0][2].is_cancelled:
             heapq.heappop(self._timers)
         if not self._timers:
-            raise SimulationError(f"deadlock at {self._now:.6f} s: {list(self._tasks)}")
+            raise SimulationError(f"deadlock at {self.virtual_time:.6f} s: {list(self._tasks)}")
         if self._timers[0][0] > self._timeout_s:
             raise SimulationError(f"virtual time exceeds timeout_s={self._timeout_s}")
-        self._now = max(self._now, self._timers[0][0])
+        self.virtual_time = max(self.virtual_time, self._timers[0][0])
 
     def _run_once(self) -> None:
         self._advance_time()
         ready, timers = self._ready, self._timers
-        while timers and timers[0][0] <= self._now:
+        while timers and timers[0][0] <= self.virtual_time:
             timer = heapq.heappop(timers)[2]
             if not _is_killed(timer.context.get(_current_process)):
                 ready.append(timer)
@@ -341,8 +383,8 @@ def run_simulation(
     """Return the result of `coroutine`, or raise the first unhandled exception of any task or callback."""
     loop, draw_bytes = SimulatedLoop(seed, timeout_s), Random(f"urandom-{seed}").randbytes
     with (
-        mock.patch("time.time", lambda: START_TIMESTAMP + loop.time()),
-        mock.patch("time.monotonic", lambda: (current_run_queue.get(None) or loop).time()),
+        mock.patch("time.time", lambda: START_TIMESTAMP + loop.virtual_time),
+        mock.patch("time.monotonic", loop.get_monotonic_time),
         mock.patch("os.urandom", draw_bytes),
         mock.patch("random._urandom", draw_bytes),  # The source of `secrets`.
         mock.patch("traceback.StackSummary.format_frame_summary", _format_frame),

@@ -19,6 +19,7 @@ from skyledger.system.clock import get_time
 from skyledger.system.errors import InfrastructureError, SkyledgerError
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.hosts import Host
+from tests.simulation.links import get_virtual_time
 from tests.simulation.loop import get_current_process
 from tests.simulation.pipeline import PERMANENT_FAILURE, JobKey
 
@@ -181,4 +182,4 @@ class MachineFaults:
 
     def _record_start(self, key: JobKey) -> None:
         self._started_stages.add((get_current_process().name.partition("-")[0], len(key) == 1))
-        self._start_times[self._cluster.campaign.spec.name, get_current_process().name] = get_time()
+        self._start_times[self._cluster.campaign.spec.name, get_current_process().name] = get_virtual_time()

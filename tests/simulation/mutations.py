@@ -146,6 +146,7 @@ MUTATIONS = {
         "skyledger.registry.checkpoints.select_closed_receipts": lambda _campaign, receipts: receipts,
         "skyledger.registry.checkpoints.NEGLIGIBLE_BORDER_RATIO": 0.0,
     },
+    "no_r6_fence": {f"{_RULES}.has_void_receipt": lambda *_: False},
     "no_r7_closure": {
         f"{_RULES}.close_downstream": lambda _campaign, _owner, moves: {
             move.block: move.owner for move in moves
@@ -189,6 +190,11 @@ MUTATIONS = {
         "skyledger.registry.scheduling.attribution.FailureAttributor._find_unproven_jobs": lambda *_: BitMap()
     },
     "no_r22_read_errors": {"skyledger.raft.frames._read_bytes": _treat_errors_as_corruption},
+    "no_r22_history": {  # Only a ledger that is behind the store shows a restore.
+        "skyledger.registry.machine.RegistryMachine.has_passed_position": lambda machine, position: (
+            position.sequence <= machine.ledger.sequence
+        )
+    },
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

@@ -31,7 +31,7 @@ from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline
 from skyledger.system.errors import SkyledgerError
 from tests.simulation.connection import REPLY, REQUEST, Connection
-from tests.simulation.links import DETOUR_DELAY_S, Topology, schedule_callback
+from tests.simulation.links import DETOUR_DELAY_S, Topology, get_virtual_time, schedule_callback
 from tests.simulation.loop import SimulatedProcess, get_current_process, raise_if_killed
 
 HEADER_BYTES = 32
@@ -58,7 +58,7 @@ class NetworkEvent(msgspec.Struct, frozen=True):
     request: Any
     reply: Any = None
     error: RpcError | None = None
-    started_at: float = msgspec.field(default_factory=get_time)  # When the request reached its handler.
+    started_at: float = msgspec.field(default_factory=get_virtual_time)  # Of the request's handler.
 
 
 def _encode_message(method: Method, message: object, *, is_reply: bool) -> bytes:

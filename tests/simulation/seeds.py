@@ -9,6 +9,7 @@ from random import Random
 
 from skyledger.config.campaign import Policy
 from skyledger.protocol.records import MoveReason
+from skyledger.store.directory import MAX_FLAT_FILES
 from skyledger.system.concurrency import open_background_tasks
 from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.faults import FaultInjector
@@ -20,6 +21,7 @@ from tests.simulation.pipeline import build_conflicting_columns
 from tests.simulation.read_faults import ReadFaults
 from tests.simulation.settings import SITES, Settings
 from tests.simulation.successors import RandomSuccession
+from tests.simulation.suspensions import inject_suspensions, run_random_restore
 
 PLAN_COUNT = 8
 STORAGE_SITE_COUNTS = (0, 1, 0, 2, 0, 0, 3)  # By `seed % 7`: the sites with a shared filesystem.
@@ -109,7 +111,8 @@ def _draw_shape(settings: Settings) -> Settings:
     random = Random(f"shape-{settings.seed}")
     further_shares = random.choices((0, 0.2, 1), k=random.choice(SITE_COUNTS) - len(SITES))
     shares = (*settings.shares, *(share * max(settings.shares) for share in further_shares))
-    return replace(settings, shares=shares)
+    max_flat_files = Random(f"flat-files-{settings.seed}").choice((0, 10, MAX_FLAT_FILES))
+    return replace(settings, shares=shares, max_flat_files=max_flat_files)
 
 
 def run_seed(seed: int) -> SimulatedCluster:
@@ -138,6 +141,8 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
         return
     await run_faults(cluster, injector, random)
     await cluster.finish_campaign()
+    if get_profile(cluster.settings.seed) is Profile.TRANSIENT and cluster.settings.seed >= FIRST_SHAPED_SEED:
+        await run_random_restore(cluster)
     # No fault of a seed justifies a permanent refusal.
     check_rule(
         "P4", "blocked" not in cluster.monitor.view.states, "a status reported the campaign as blocked"
@@ -218,6 +223,7 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
     await asyncio.gather(
         operate_campaign(),
         ReadFaults(cluster).inject_faults(CAMPAIGN_WINDOW_S),
+        inject_suspensions(cluster, CAMPAIGN_WINDOW_S),
         inject_faults("campaign", random.randint(3, 14), CAMPAIGN_WINDOW_S * (4 if succession else 1)),
         *(
             link_injector.inject_fault(link_injector.cut_node_links, CAMPAIGN_WINDOW_S)

@@ -16,6 +16,7 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.synthetic import generate_exposures
 from skyledger.raft.group import Limits, RaftGroup
+from skyledger.store.directory import MAX_FLAT_FILES
 from skyledger.worker.row_replication import MAX_LOGGED_ROW_BYTES
 from tests.simulation import pipeline
 from tests.simulation.mount import LOOKUP_CACHE_S
@@ -80,6 +81,7 @@ class Settings:
     storage_sites: tuple[str, ...] = ()  # Those with a shared filesystem.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
     max_logged_row_bytes: int = MAX_LOGGED_ROW_BYTES  # Workers write larger rows to the spools.
+    max_flat_files: int = MAX_FLAT_FILES  # A store keeps further files in subdirectories.
     has_finite_capacity: bool = False  # Processes run the production transport, and all work takes time.
     has_small_constants: bool = True  # Otherwise only those that the invariants assume are replaced.
 
@@ -89,7 +91,8 @@ class Settings:
 
     def list_constants(self) -> dict[str, object]:
         prefixes = "" if self.has_small_constants else ASSUMED_MODULES
-        return {name: value for name, value in SMALL_CONSTANTS.items() if name.startswith(prefixes)}
+        constants = {name: value for name, value in SMALL_CONSTANTS.items() if name.startswith(prefixes)}
+        return constants | {"skyledger.store.directory.MAX_FLAT_FILES": self.max_flat_files}
 
     def build_cluster_config(self) -> ClusterConfig:
         return ClusterConfig(

@@ -7,6 +7,7 @@ import pytest
 
 from tests.simulation import (
     test_expected_failures,
+    test_fenced_receipts,
     test_identity,
     test_operations,
     test_outages,
@@ -18,6 +19,7 @@ from tests.simulation import (
     test_site_storage_views,
     test_stalls,
     test_successors,
+    test_suspensions,
     test_upgrade,
 )
 from tests.simulation.invariants.violations import ViolationError
@@ -31,6 +33,7 @@ CASES = [
     ("no_r4_same_site", "R4", test_recovery.test_a_repeated_report_is_a_duplicate),
     ("no_r5_ownership", "R5", test_outages.test_a_fenced_site_that_has_not_read_the_ledger_is_refused),
     ("no_r6_frontier", "R6", test_recovery.test_a_repeated_report_is_a_duplicate),
+    ("no_r6_fence", "R6", test_fenced_receipts.test_checkpoint_that_follows_a_fence_gets_other_receipts),
     ("no_r7_closure", "R7", test_recovery.test_a_cut_off_site_that_loses_all_stores_recomputes),
     ("no_r8_readers", "R8", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("no_r9_epochs", "R9", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
@@ -66,6 +69,13 @@ CASES = [
         "no_r22_read_errors",
         "R22",
         partial(test_read_errors.test_site_resumes_after_read_errors_on_all_its_registry_nodes, 12),
+    ),
+    (
+        "no_r22_history",
+        "R8",
+        partial(
+            test_suspensions.test_store_that_is_suspended_across_a_restore_deletes_no_accepted_pack, False
+        ),
     ),
     ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("drain_moves_started_blocks", "P1", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),

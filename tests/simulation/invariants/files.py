@@ -7,11 +7,17 @@ from collections.abc import Callable, Collection, Iterable
 
 from skyledger.formats.manifest import Manifest
 from skyledger.protocol.files import FileKind, FileRef
-from skyledger.store.layout import FILES_DIRECTORY, parse_name
-from skyledger.system.clock import get_time
+from skyledger.store.layout import (
+    FILES_DIRECTORY,
+    PARTIAL_DIRECTORY,
+    TEMPORARY_DIRECTORY,
+    UNREADABLE_DIRECTORY,
+    parse_name,
+)
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.invariants.logs import LogDisk
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.links import get_virtual_time
 
 
 def get_site(node: str) -> str:
@@ -63,7 +69,8 @@ class StoreDisk(SimulatedDisk):
         self._unsynced_files: dict[FileRef, None] = {}
 
     def rename_file(self, source: str, target: str) -> None:
-        self._observe_removal(source)
+        if not (_parse_path(target) or target.startswith(UNREADABLE_DIRECTORY)):  # Those moves keep it.
+            self._observe_removal(source)
         super().rename_file(source, target)
         if file := _parse_path(target):
             self.paths[file] = target
@@ -77,7 +84,10 @@ class StoreDisk(SimulatedDisk):
                     "R2", digest == file.digest, "%s installed %s with other contents", self.name, file
                 )
                 self._index.containers.setdefault(file, container)
-        self._corrupted_paths.discard(source)
+        if source in self._corrupted_paths:
+            self._corrupted_paths.remove(source)
+            if not source.startswith((PARTIAL_DIRECTORY, TEMPORARY_DIRECTORY)):  # It may be moved again.
+                self._corrupted_paths.add(target)
 
     def flip_bytes(self, path: str, offset: int, size: int = 1) -> None:
         super().flip_bytes(path, offset, size)
@@ -100,15 +110,16 @@ class StoreDisk(SimulatedDisk):
 
     def restore(self, snapshot: SimulatedDisk) -> None:
         super().restore(snapshot)
+        self.paths |= {file: path for path in self.list_files() if (file := _parse_path(path)) in self.paths}
         present = [file for file, path in self.paths.items() if self.read_file(path) is not None]
         self._unsynced_files = dict.fromkeys(present)
         for file, loss_time in self.loss_times.items():
-            self.loss_times[file] = min(loss_time, get_time())
+            self.loss_times[file] = min(loss_time, get_virtual_time())
         self.observe_sync("", [])
 
     def lose_file(self, file: FileRef) -> None:
         if file in self.loss_times:
-            self.loss_times[file] = min(self.loss_times[file], get_time())
+            self.loss_times[file] = min(self.loss_times[file], get_virtual_time())
             super().remove_file(self.paths[file])
 
     def has_intact_copy(self, file: FileRef) -> bool:
@@ -119,7 +130,7 @@ class StoreDisk(SimulatedDisk):
         return list(filter(self.has_intact_copy, self.paths))
 
     def _observe_removal(self, path: str) -> None:
-        if (file := _parse_path(path)) and self.has_intact_copy(file):
+        if (file := _parse_path(path)) and self.paths.get(file) == path and self.has_intact_copy(file):
             self._index.on_deletion(self.name, file)
 
 
