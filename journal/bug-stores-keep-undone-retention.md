@@ -30,3 +30,5 @@ Tests: the case `later leader after a short silence`, and `test_stores_reload_th
 **Tests.** `test_restored_registry_ends_the_facts_of_the_undone_ledger` and `test_ordinary_failover_keeps_the_retention_table`.
 
 **Cost.** Three fields in each heartbeat's reply. A site that had no leader for 60 s, or whose new leader has only just started, reloads its stores' tables and checks its copies.
+
+**Later.** A suspended store defeated the clock. [Tokens in the log](store-evidence.md) replaced all three tests.
