@@ -51,6 +51,31 @@ and committed the relabelled completions there after the move. The prototype cal
 A correct version needs the new owner to commit the rows before the move, a state in which a started block refuses outcomes, and a site and epoch for each row in the manifest.
 That changes the registry's entries, the release format and P2. Time ran out for building and testing it, and the prototype was discarded.
 
-Patch jobs that were done with a catalog schema that did not become the campaign's also still run again.
+## A design that keeps P2 and R7 (not built)
+
+The earlier attempts moved rows. Moving a *manifest* reuses the handoff and R17, and needs no commit at the new owner before the move.
+
+1. The owner commits `PendingReassignment` for the started block, with its done jobs fixed. From then on it refuses the block's outcomes, so a new leader can resume here.
+2. A store builds a partial manifest of those jobs. The owner offers it like a sealed block, with every pack that a reader or the release needs, and gets the recipient's receipt.
+3. `Move` carries that manifest and receipt. The ledger raises the epoch as always, and records the manifest as *carried*. The move is void without the recipient's receipt.
+4. Before it leases a job, the new owner adopts the carried rows as completions of the new epoch, as a successor does. A patch job also needs equal input digests, because R7 may have revoked its inputs.
+5. R8 keeps a carried manifest's packs until the block is accepted, and afterwards those that its accepted manifest names. R9 counts the carried jobs until the new owner reports its own count.
+
+No outcome of the old epoch is committed after the move, and each job still has one accepted result. A fence carries nothing, as today.
+
+| What it needs | Why it is not small |
+| --- | --- |
+| Partial manifests | Reuse indexes a source's table by job, and sealing requires every job |
+| A site for each row | `ManifestHeader.site` labels all rows. The prototype's wrong provenance would return, and software is compared within a site, so another site's rows would refuse the release |
+| Retention by name below the current epoch | A store deletes by `Retention.epoch` alone until the block has a seal. A file that was once deletable must never be needed again (R17.8), so the exception must arrive in the same update |
+| New checks | The simulation's and the history checker's P2 require each released row to have been reported under the accepted epoch |
+
+It was not built, because it changes the manifest, retention and reuse at once, and a mistake there deletes accepted data, while this bug only repeats work.
+Adoption by a repeated stage needs steps 4 and 5 too, so it should follow that.
+
+## Schema conflicts
+
+Patch jobs that were done with a catalog schema that did not become the campaign's also still run again. Carrying cannot help: their leaves cannot be in the release.
+Filling a missing column with nulls would keep them, but would publish a pipeline's mistake silently. Holding patch jobs until the ledger has a schema breaks P3 ([options](catalog-schemas.md)).
 
 A drained site without workers had the same cause, and now [keeps its partly done blocks](bug-drain-without-workers.md).

@@ -19,8 +19,8 @@ affects only speed. Its promotion is R12.4's, and the copy's `initialized` marke
 
 The price: a site with a learner needs f+1 other voters. After a site-wide reboot, one bad sector makes it wait until the operator moves that directory away, which states that its data is lost.
 
-Two additions came from tests. Writes can work while every read fails, so a learner reads its copy back before its promotion; otherwise each 20 s would leave another directory.
-And an outage that ended during a repair replaced an intact log, so the learner tries its own once more just before.
+Writes can work while every read fails, so a learner reads its copy back before its promotion; otherwise each 20 s would leave another directory.
+A test showed that an outage that ended during a repair replaced an intact log, so the learner tries its own once more just before.
 
 ## Every destructive step
 

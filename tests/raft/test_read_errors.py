@@ -145,6 +145,20 @@ async def test_learner_completes_no_quorum_with_a_node_on_an_old_disk():
 
 
 @simulate_test
+async def test_rebooted_site_waits_for_an_unreadable_log_until_that_is_moved_away():
+    host, *_ = hosts = await start_cluster_with_items()
+    with fail_first_sector(host):
+        for item in hosts:
+            item.runtime_disk.wipe()
+            restart_process(item)
+        await asyncio.sleep(REPAIR_TIMEOUT_S)
+        assert not any(item.group.leader for item in hosts)
+        assert f"move {GROUP}/ out of the data directory" in host.group.pause_cause
+        host.disk.rename_file(GROUP, "elsewhere")
+        await wait_for_items(hosts, ITEMS)
+
+
+@simulate_test
 async def test_learner_acknowledges_no_commit():
     leader, learner, other = await start_cluster_with_items()
     with fail_first_sector(learner):

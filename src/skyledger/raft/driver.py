@@ -206,7 +206,10 @@ class Driver:
         try:
             return await self._retrier.run_call(partial(self._storage.recover_state, nonce))
         except PersistentDiskError as error:
-            self._repair_cause = f"{error}; that log is set aside until it reads again or its peers repair it"
+            self._repair_cause = (
+                f"{error}. That log is set aside until it reads again or a quorum of peers repairs it. If "
+                f"neither can happen, move {self._name}/ out of the data directory, which counts as its loss"
+            )
             logger.error("%s", self._repair_cause)
         return await self._retrier.run_call(partial(self._storage.start_repair, nonce))
 
