@@ -187,6 +187,9 @@ class FakeCampaign:
         asyncio.run(export_release(self, output_directory))
         return output_directory
 
+    def is_excluded_image(self, exposure_ids, detectors):
+        return detectors == EXCLUDED_DETECTOR
+
     def make_catalog(self, patch: int) -> pa.Table:
         row_count = 0 if patch % 7 == 1 else ROWS_PER_PATCH
         dx, dy, flux = np.random.default_rng(patch).uniform(0.001, 0.999, (3, row_count))
@@ -219,7 +222,9 @@ class FakeCampaign:
             name: pa.array([_make_output(image, name) for image in images], pa.large_binary())
             for name in self.plan.pipeline.image.outputs
         }
-        exclusions = dict.fromkeys(np.flatnonzero(jobs.detector == EXCLUDED_DETECTOR), "dead amplifier")
+        exclusions = dict.fromkeys(
+            np.flatnonzero(self.is_excluded_image(ids, jobs.detector)), "dead amplifier"
+        )
         return Outcomes(
             np.arange(len(jobs)), ImageProvenance(ids, jobs.detector), outputs, 1, 1.8e9, exclusions
         )
@@ -230,7 +235,7 @@ class FakeCampaign:
         ids = self.plan.exposures.ids[inputs.exposure_index]
         input_counts, input_digests = [], []
         for rows in np.split(inputs.images, inputs.offsets[1:-1]):
-            rows = rows[inputs.detector[rows] != EXCLUDED_DETECTOR]
+            rows = rows[~self.is_excluded_image(ids[rows], inputs.detector[rows])]
             images = sorted(zip(ids[rows].tolist(), inputs.detector[rows].tolist(), strict=True))
             values = [_make_output(image, name) for image in images for name in ("image", "mask")]
             input_counts.append(len(images))

@@ -81,7 +81,7 @@ def test_search_distinguishes_excluded_unobserved_and_empty_sky(table_url, plan,
     expect(page.locator("tbody tr").first).to_be_visible()
     page.goto(f"{table_url}/search?ra=120&dec=20&radius=60")
     expect(page.get_by_role("alert")).to_contain_text("outside the survey")
-    search_patch(page, table_url, next(patch for patch in plan.patches if patch % 7 == 1 and patch % 11 != 5))
+    page.goto(f"{table_url}/search?ra=0.23&dec=0&radius=60")
     expect(page.locator("main p")).to_have_text("The catalog has no object within this radius.")
 
 

@@ -31,7 +31,7 @@ def test_release_is_reproducible_with_a_dead_site_and_safe_to_repeat(plan):
 
 def test_check_stores_and_commits_nothing(campaign):
     files = dict(campaign.stores.files)
-    assert asyncio.run(check_release(campaign)) == "dr1"
+    assert asyncio.run(check_release(campaign))[0] == "dr1"
     assert (campaign.release, campaign.stores.files) == (None, files)
 
 

@@ -194,7 +194,7 @@ def test_refusal_lists_the_reasons_of_every_check_and_table(table_campaign, monk
     def refuse_schema(name, _samples):
         raise ReleaseRefusedError([name], is_permanent=True)
 
-    monkeypatch.setattr(building, "check_dropped_rows", refuse_rows)
+    monkeypatch.setattr(building, "account_for_rows", refuse_rows)
     monkeypatch.setattr(building, "choose_schema", refuse_schema)
     reply = asyncio.run(table_campaign.request_publication(None, is_check_only=True))
     assert (reply.refusal_reasons, reply.is_permanent) == (["rows", "catalog", "forced"], True)

@@ -153,9 +153,10 @@ def test_every_summary_field_is_checked(release_copy):
     path = release_copy / "release.json"
     summary = json.loads(path.read_text())
     for name, value in summary.items():
-        path.write_text(json.dumps(summary | {name: value * 2 or 7}, indent=2) + "\n")
+        wrong_value = {} if isinstance(value, dict) else value * 2 or 7
+        path.write_text(json.dumps(summary | {name: wrong_value}, indent=2) + "\n")
         regenerate_checksums(release_copy)
-        assert str(value * 2 or 7) in verify_release(release_copy).problems[0]
+        assert str(wrong_value) in verify_release(release_copy).problems[0]
 
 
 def test_stores_verify_an_intact_release_with_a_dead_site(campaign, intact_release):

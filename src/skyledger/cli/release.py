@@ -1,5 +1,6 @@
 """`skyledger release check|publish|export|verify` and `skyledger verify`."""
 
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -26,12 +27,20 @@ from skyledger.cli.common import (
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.results import count_results_by_version
+from skyledger.net.rpc import RpcError
 from skyledger.protocol.operator import CampaignRecords, Status
 from skyledger.protocol.records import Release
+from skyledger.protocol.row_accounts import RowAccount
+from skyledger.release.accounting.descriptions import describe_row_accounts
 from skyledger.release.audit.release import VerificationReport
 from skyledger.release.export import export_release
 from skyledger.release.layout import ReleaseSummary
-from skyledger.release.publish import check_release, publish_release, resolve_release_campaign
+from skyledger.release.publish import (
+    check_release,
+    publish_release,
+    read_row_accounts,
+    resolve_release_campaign,
+)
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import Progress, verify_stored_release
 from skyledger.release.waiting import publish_when_complete
@@ -58,11 +67,11 @@ def run_check(
 ) -> None:
     """List every reason why the release would be refused. Publishes nothing."""
 
-    async def check_campaign(client: OperatorClient) -> tuple[Status, CampaignRecords]:
-        name = await check_release(client, campaign, allows_mixed_software=allows_mixed_software)
-        return await client.get_status(name), await client.get_records(name)
+    async def check_campaign(client: OperatorClient) -> tuple[Status, CampaignRecords, dict[str, RowAccount]]:
+        name, accounts = await check_release(client, campaign, allows_mixed_software=allows_mixed_software)
+        return await client.get_status(name), await client.get_records(name), accounts
 
-    status, records = run_as_operator(cluster_path, site, check_campaign)
+    status, records, accounts = run_as_operator(cluster_path, site, check_campaign)
     versions = count_results_by_version(records)
     if as_json:
         names = (
@@ -72,12 +81,13 @@ def run_check(
             "catalog_row_count",
             "dropped_row_count",
         )
-        counts = {name: getattr(status, name) for name in names}
+        counts = {name: getattr(status, name) for name in names} | {"row_accounts": accounts}
         print_json({"campaign": status.campaign, "reasons": [], **counts, "versions": versions})
     else:
         print(f"Campaign {status.campaign} passes the release check.")
         print(f"{status.excluded_job_count:,} of its {status.total_job_count:,} jobs are excluded.")
         print(f"Its catalog has {format_catalog_rows(status.catalog_row_count, status.dropped_row_count)}.")
+        print_row_accounts(accounts)
         for item in versions:
             version = "an unrecorded pipeline version" if item.version is None else f"pipeline {item.version}"
             origin = f", reused from {item.reused_from}" if item.reused_from else ""
@@ -111,11 +121,24 @@ def run_publish(
         name = await resolve_release_campaign(client, campaign)
         return name, await publish_release(client, name, allows_mixed_software=allows_mixed_software)
 
-    name, release = run_as_operator(cluster_path, site, publish_campaign)
+    async def publish_and_read_accounts(
+        client: OperatorClient,
+    ) -> tuple[str, Release, dict[str, RowAccount] | None]:
+        name, release = await publish_campaign(client)
+        try:
+            return name, release, await read_row_accounts(client, release)
+        except RpcError as error:  # The release is committed, so the command has succeeded.
+            print_diagnostic(
+                f"warning: cannot read the release's counts of dropped and duplicated rows: {error}"
+            )
+            return name, release, None
+
+    name, release, accounts = run_as_operator(cluster_path, site, publish_and_read_accounts)
     if as_json:
-        print_json({"campaign": name, "root_digest": release.root_digest.hex()})
+        print_json({"campaign": name, "root_digest": release.root_digest.hex(), "row_accounts": accounts})
     else:
         print(f"Published {name} with root digest {release.root_digest.hex()}")
+        print_row_accounts(accounts or {})
 
 
 def run_export(
@@ -203,6 +226,11 @@ def run_verify(
         raise typer.Exit(1)
 
 
+def print_row_accounts(accounts: Mapping[str, RowAccount]) -> None:
+    for line in describe_row_accounts(accounts):
+        print(line)
+
+
 def _print_report(report: VerificationReport) -> None:
     if report.summary is not None:
         print(f"Verified {_format_summary(report.summary)}")
@@ -223,9 +251,12 @@ def _format_progress(progress: Progress) -> str:
 def _format_summary(summary: ReleaseSummary) -> str:
     reused = f", {summary.reused_job_count:,} reused" if summary.reused_job_count else ""
     name = f"a CANDIDATE, not a release, of {summary.campaign}" if summary.is_candidate else summary.campaign
-    return (
+    lines = [
         f"{name}: {summary.image_job_count:,} image jobs, "
-        f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded{reused}\n"
-        f"Catalog of {format_catalog_rows(summary.catalog_row_count, summary.dropped_row_count)}\n"
-        f"Root digest {summary.root_digest}"
-    )
+        f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded{reused}",
+        summary.describe_missing_shards(),
+        f"Catalog of {format_catalog_rows(summary.catalog_row_count, summary.dropped_row_count)}",
+        *describe_row_accounts(summary.row_accounts or {}),
+        f"Root digest {summary.root_digest}",
+    ]
+    return "\n".join(filter(None, lines))

@@ -112,7 +112,7 @@ def serve_releases(
     async def open_server(listener: socket.socket, tasks: asyncio.TaskGroup) -> AsyncIterator[ServerUrls]:
         # Deferred until after the fork, because pyarrow starts threads.
         from skyledger.release.serve.row_cache import RowCache
-        from skyledger.release.serve.server import build_application, describe_urls
+        from skyledger.release.serve.server import build_application, list_release_urls
 
         async with _open_releases(
             release_directory, cluster_path, site, campaign, candidate, tasks
@@ -132,9 +132,7 @@ def serve_releases(
                 public_columns or (),
             )
             async with open_http_server(application, listener, allowed_hosts or ()) as url:
-                yield ServerUrls(
-                    url, [describe_urls(public_url or url, release) for release in releases.values()]
-                )
+                yield ServerUrls(url, await list_release_urls(public_url or url, releases.values()))
 
     tune_process()
     with (
@@ -206,3 +204,5 @@ def _print_urls(urls: ServerUrls) -> None:
     print_text(f"Serving {len(urls.releases)} catalog(s) at {urls.url}")
     for release in urls.releases:
         print_text("{campaign}\n  page, lsdb:  {url}\n  cone search: {cone_search_url}".format(**release))
+        if "notice" in release:
+            print_text(f"  {release['notice']}")

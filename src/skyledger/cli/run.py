@@ -13,6 +13,7 @@ from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario, load_scenario
 from skyledger.pipeline.loader import verify_pipeline
 from skyledger.pipeline.versions import pin_pipeline
+from skyledger.release.accounting.descriptions import describe_row_accounts
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.cluster import TestbedOptions
 from skyledger.testbed.disks import remove_path
@@ -84,6 +85,8 @@ def _print_summary(report: Report, paths: OutputPaths) -> None:
     print(f"release: {paths.release} ({'verified' if report.verified else 'not verified'})")
     print(f"report:  {paths.report}")
     print(f"catalog: {format_catalog_rows(report.catalog_row_count, report.dropped_row_count)}")
+    for line in describe_row_accounts(report.row_accounts):
+        print(f"         {line}")
     print(
         f"jobs:    {report.accepted_job_count:,} accepted, {report.excluded_job_count:,} of them excluded, "
         f"{report.reassigned_job_count:,} reassigned, {report.refused_job_count:,} late results refused"

@@ -54,6 +54,13 @@ def encode_leaf(table: pa.Table, patch: int, order: int, id_column: str = "objec
 
 def locate_rows(table: pa.Table, patch: int, order: int) -> tuple[pa.Table, IntArray, IntArray]:
     """Return `table` with `ra` in [0, 360), each row's cell, and the sorted rows inside `patch`."""
+    table, cells = compute_row_cells(table)
+    rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
+    return table, cells, rows[_argsort_stably(cells[rows])] if len(rows) else rows
+
+
+def compute_row_cells(table: pa.Table) -> tuple[pa.Table, NDArray[np.int64]]:
+    """Return `table` with `ra` in [0, 360), and each row's `_healpix_29`."""
     ra, dec = read_degrees(table, "ra"), read_degrees(table, "dec")
     if np.abs(dec).max() > 90:
         row = np.abs(dec).argmax()
@@ -61,9 +68,7 @@ def locate_rows(table: pa.Table, patch: int, order: int) -> tuple[pa.Table, IntA
     if ra.min() < 0 or ra.max() >= 360:
         table = wrap_ra(table, ra)
         ra = read_degrees(table, "ra")
-    cells = compute_cells(ra, dec, INDEX_ORDER)
-    rows = np.flatnonzero(cells >> 2 * (INDEX_ORDER - order) == patch)
-    return table, cells, rows[_argsort_stably(cells[rows])] if len(rows) else rows
+    return table, compute_cells(ra, dec, INDEX_ORDER)
 
 
 def build_leaf(table: pa.Table, rows: IntArray, patch: int, keys: dict[str, IntArray]) -> Leaf:

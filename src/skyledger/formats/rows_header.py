@@ -24,6 +24,7 @@ _READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", b"SLR\x03", b"SLR\x04", ROWS_MAGIC)
 DIGEST_BYTES = 32
 MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500
+MAX_SAMPLED_ROWS = 4096  # Of one job's dropped rows, and of its rows beside its border.
 
 Records = NDArray[np.void]
 USAGE_DTYPE = np.dtype([("duration_s", "<f4"), ("peak_memory_mib", "<i4")])  # 0 means not measured.
@@ -66,6 +67,8 @@ class TableSummary(Message, frozen=True):
     position_digest: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
     position_fault: PositionFault = PositionFault.NONE
     large_integer_columns: tuple[str, ...] = ()  # Those with a value that float64 may not hold.
+    # See `formats.position_samples`. None before version 5.
+    position_sample: Annotated[bytes | None, AddedIn(5)] = None
 
 
 class Rows(Message, frozen=True):

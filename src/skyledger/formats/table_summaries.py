@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from skyledger.formats.columns import convert_to_arrow, encode_strings
+from skyledger.formats.columns import build_binary_array, convert_to_arrow, encode_strings
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.rows_header import TableSummary
 
@@ -21,8 +21,18 @@ def build_summary_columns(table: str, summaries: Sequence[TableSummary | None]) 
         )
         for name in ("dropped_count", "position_digest", "position_fault")
     }
+    columns[f"{table}_position_sample"] = _build_sample_column([item.position_sample for item in items])
     names = [msgspec.json.encode(item.large_integer_columns).decode() for item in items]
     return columns | {f"{table}_large_integer_columns": encode_strings(np.arange(len(items)), names, is_null)}
+
+
+def _build_sample_column(samples: Sequence[bytes | None]) -> pa.Array:
+    offsets = np.cumsum([0, *(len(sample or b"") for sample in samples)])
+    # Reused rows are merged with this column, and Parquet reads theirs as `binary`.
+    values = build_binary_array(b"".join(filter(None, samples)), offsets).cast(pa.binary())
+    return values.take(
+        convert_to_arrow(np.arange(len(samples)), np.array([item is None for item in samples]))
+    )
 
 
 def read_large_integer_columns(manifest: Manifest, table: str) -> list[list[str] | None]:

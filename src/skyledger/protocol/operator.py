@@ -12,6 +12,7 @@ from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.ledger import Succession
 from skyledger.protocol.problems import Problem, Severity, rank_problem
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
+from skyledger.protocol.row_accounts import RowAccount
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import Origin
 
@@ -240,6 +241,7 @@ class PublishReply(Message, frozen=True):
     refusal_reasons: list[str] = []
     is_permanent: bool = False  # No attempt can succeed without an operator's action.
     release: Release | None = None  # An operator gets `release` only once it is committed.
+    row_accounts: dict[str, RowAccount] = {}  # By table. Empty if the release was built earlier.
 
 
 _OPERATOR = (Role.OPERATOR,)

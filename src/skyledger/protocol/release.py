@@ -62,6 +62,26 @@ class LeafIndex(Message, frozen=True):
     schemas: list[SchemaSample]
 
 
+class RowComparisonRequest(Message, frozen=True):
+    plan: FileRef
+    patch_order: int
+    tables: tuple[str, ...]
+    blocks: list[AcceptedBlock]  # Ascending patch blocks.
+    cells: list[tuple[int, int]]  # The cell and order of each of `blocks`.
+    compared_indexes: list[int]  # The `blocks` whose jobs' rows to account for. The others surround them.
+
+
+class RowComparison(Message, frozen=True):
+    """Of one table. The records and counts are defined in `release.accounting.model` and `RowAccount`."""
+
+    kept: bytes
+    dropped: bytes
+    duplicate_count: int
+    omitted_count: int
+    border_cells: list[int]  # The `_healpix_29` of at most one duplicated or omitted object.
+    unchecked_patch_count: int
+
+
 class FileQuery(Message, frozen=True):
     """Selects external inputs that the jobs of `blocks` have read."""
 
@@ -165,8 +185,13 @@ LIST_ENVIRONMENTS = Method(
     _BUILDERS,
     is_cancellable=True,
 )
-COUNT_PATCH_ROWS = Method(
-    "release.count_patch_rows", list[AcceptedBlock], bytes, _BUILDERS, _BUILDERS, is_cancellable=True
+COMPARE_ROWS = Method(
+    "release.compare_rows",
+    RowComparisonRequest,
+    list[RowComparison],
+    _BUILDERS,
+    _BUILDERS,
+    is_cancellable=True,
 )
 VERIFY_SHARD = Method(
     "release.verify_shard", AuditRequest, AuditResult, _OPERATOR, _OPERATOR, is_cancellable=True

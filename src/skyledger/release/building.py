@@ -14,6 +14,7 @@ from skyledger.protocol.records import Release
 from skyledger.protocol.release import BuildRequest, FileQuery, describe_file_conflict, list_input_names
 from skyledger.release import hats, layout
 from skyledger.release.accepted import hash_release, list_accepted_blocks
+from skyledger.release.accounting.tasks import account_for_rows
 from skyledger.release.collection.model import (
     SETTINGS_PATH,
     CollectionSettings,
@@ -22,7 +23,6 @@ from skyledger.release.collection.model import (
     list_table_names,
 )
 from skyledger.release.collection.schemas import choose_schema
-from skyledger.release.dropped_rows import check_dropped_rows
 from skyledger.release.environments import check_software
 from skyledger.release.external_inputs import find_stored_conflict
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
@@ -47,10 +47,12 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
             with continue_after_refusal():
                 mixtures = await check_software(stores, request)
             encoded_plan = await _read_encoded_plan(stores, request)
-            for check_with_plan in (check_sealed_reasons, check_dropped_rows):
-                with continue_after_refusal():
-                    await check_with_plan(stores, request, encoded_plan)
+            with continue_after_refusal():
+                await check_sealed_reasons(stores, request, encoded_plan)
+            with continue_after_refusal():
+                accounts = await account_for_rows(stores, request, encoded_plan)
             contents = await build_documents(stores, request, records.spec.name, mixtures)
+        contents[layout.ROW_ACCOUNTS_PATH] = layout.encode_json(accounts)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
             await stores.put_files([(release.documents[path], data) for path, data in contents.items()])
@@ -62,7 +64,7 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
         if error.is_overload:
             raise
         return PublishReply([f"the release's metadata files cannot be built: {error}"])
-    return PublishReply(release=release)
+    return PublishReply(release=release, row_accounts=accounts)
 
 
 async def build_documents(

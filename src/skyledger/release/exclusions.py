@@ -1,5 +1,8 @@
 """exclusions.jsonl, which derives from the manifests and the audit log."""
 
+from collections.abc import Mapping
+from typing import Any
+
 import msgspec
 import numpy as np
 from pyroaring import BitMap
@@ -7,13 +10,23 @@ from pyroaring import BitMap
 from skyledger.formats.columns import get_null_mask
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.sealing import select_operator_exclusions
+from skyledger.plan.camera import Camera
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.release.operations import Operations
 from skyledger.specs.policy import POLICY_REASON_PREFIX
 
 
+def name_detector(row: dict[str, Any], labels: Mapping[int, int | str]) -> None:
+    """Replace the `detector` of a line by the label that commands and pages use. Safe to repeat."""
+    number: Any = row.get("detector")
+    if "detector_number" not in row and number in labels and labels[number] != number:
+        row["detector"], row["detector_number"] = labels[number], number
+
+
 class ExclusionEncoder:
-    def __init__(self, operations: Operations) -> None:
+    def __init__(self, operations: Operations, camera: Camera | None = None) -> None:
+        """Without `camera`, detectors keep their numbers, as in an export before version 5."""
+        self._labels = camera.labels_by_number if camera else {}
         self._requests: dict[int, list[tuple[BitMap, str]]] = {}  # Operators' jobs and reasons, by block.
         for entry in operations.audit_log:
             if entry.action == ExcludeJobs.__struct_config__.tag:
@@ -30,4 +43,5 @@ class ExclusionEncoder:
         for job, row in zip(jobs, rows, strict=True):
             origin = "policy" if row["reason"].startswith(POLICY_REASON_PREFIX) else "pipeline"
             row["excluded_by"] = "operator" if job in operator_jobs else origin
+            name_detector(row, self._labels)
         return msgspec.json.Encoder().encode_lines(rows)

@@ -59,13 +59,14 @@ async def export_release(
 
     encoded_plan = await client.stores.read_file(spec.plan, list(client.cluster.sites))
     plan = await asyncio.to_thread(decode_plan, encoded_plan)
-    summary = build_summary(records, plan)
+    summary = build_summary(records, plan).with_document_counts(documents)
     documents = {
         layout.PLAN_PATH: encoded_plan,
         **documents,
         layout.SUMMARY_PATH: layout.encode_json(summary),
     }
-    encoder = ExclusionEncoder(msgspec.json.decode(documents[layout.OPERATIONS_PATH], type=Operations))
+    operations = msgspec.json.decode(documents[layout.OPERATIONS_PATH], type=Operations)
+    encoder = ExclusionEncoder(operations, plan.camera if summary.version >= 5 else None)
     collection = await asyncio.to_thread(load_collection, documents, plan.patch_order)
 
     try:

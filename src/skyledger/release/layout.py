@@ -11,6 +11,7 @@ from skyledger.formats.manifest import Manifest
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.release import SkyCone
+from skyledger.protocol.row_accounts import RowAccount
 from skyledger.release import hats
 from skyledger.release.collection.model import INDEX_PREFIX, CollectionSettings
 
@@ -23,7 +24,9 @@ CHECKSUMS_PATH = "SHA256SUMS"
 PLAN_PATH = "plan.bin"
 OWNERSHIP_PATH = "ownership.json"
 OPERATIONS_PATH = "operations.json"
+ROW_ACCOUNTS_PATH = f"{INDEX_PREFIX}row_accounts.json"  # From version 5. A candidate has none.
 EXCLUSIONS_PATH = "exclusions.jsonl"
+SUMMARIZED_PATHS = (ROW_ACCOUNTS_PATH, CANDIDATE_PATH)
 REQUIRED_PATHS = (PLAN_PATH, OWNERSHIP_PATH, OPERATIONS_PATH)
 
 
@@ -42,21 +45,52 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
     catalog_row_count: int
     dropped_row_count: int | msgspec.UnsetType | None = msgspec.UNSET  # None if unknown. Absent in version 1.
     reused_job_count: int | msgspec.UnsetType = msgspec.UNSET  # Absent in version 1.
+    # These repeat `ROW_ACCOUNTS_PATH` and `CandidateExtent`, from version 5.
+    row_accounts: dict[str, RowAccount] | msgspec.UnsetType = msgspec.UNSET
+    accepted_shard_count: int | msgspec.UnsetType = msgspec.UNSET
+    unaccepted_shard_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_candidate(self) -> bool:
         return self.format in CANDIDATE_FORMATS.values()
 
     @property
+    def version(self) -> int:
+        return int(self.format.rpartition(".v")[2])
+
+    @property
     def public_name(self) -> str:
         """The name in URLs and in the catalog's properties."""
         return format_candidate_name(self.campaign) if self.is_candidate else self.campaign
+
+    def describe_missing_shards(self) -> str:
+        """Return a sentence if this is a candidate that lacks shards which its selection includes."""
+        if not self.unaccepted_shard_count:
+            return ""
+        selected_count = self.unaccepted_shard_count + (self.accepted_shard_count or 0)
+        return (
+            f"This candidate is INCOMPLETE: it lacks {self.unaccepted_shard_count:,} of the "
+            f"{selected_count:,} selected shards, which were not yet accepted. Their sky appears empty."
+        )
 
     def with_version_2_counts(self, dropped_row_count: int | None, reused_job_count: int) -> Self:
         counts = {"dropped_row_count": dropped_row_count, "reused_job_count": reused_job_count}
         return msgspec.structs.replace(
             self, **(dict.fromkeys(counts, msgspec.UNSET) if self.format == FORMATS[1] else counts)
         )
+
+    def with_document_counts(self, documents: Mapping[str, bytes]) -> Self:
+        """Set the fields that repeat `SUMMARIZED_PATHS`. `documents` is by path."""
+        fields: dict[str, object] = dict.fromkeys(
+            ("row_accounts", "accepted_shard_count", "unaccepted_shard_count"), msgspec.UNSET
+        )
+        if ROW_ACCOUNTS_PATH in documents:
+            fields["row_accounts"] = decode_row_accounts(documents[ROW_ACCOUNTS_PATH])
+        if CANDIDATE_PATH in documents and self.version >= 5:
+            extent = decode_candidate_extent(documents[CANDIDATE_PATH])
+            fields["accepted_shard_count"] = len(extent.shards)
+            fields["unaccepted_shard_count"] = extent.unaccepted_shard_count
+        return msgspec.structs.replace(self, **fields)
 
 
 class CandidateExtent(msgspec.Struct, frozen=True):
@@ -97,6 +131,14 @@ def choose_format(version: int, document_paths: Iterable[str]) -> str:
 
 def encode_json(value: object) -> bytes:
     return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
+
+
+def decode_candidate_extent(contents: bytes) -> CandidateExtent:
+    return msgspec.json.decode(contents, type=CandidateExtent)
+
+
+def decode_row_accounts(contents: bytes) -> dict[str, RowAccount]:
+    return msgspec.json.decode(contents, type=dict[str, RowAccount])
 
 
 def encode_checksums(checksums: Iterable[tuple[str, bytes]]) -> bytes:

@@ -2,7 +2,10 @@
 
 from skyledger.client.operator import OperatorClient
 from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.records import Release
+from skyledger.protocol.row_accounts import RowAccount
+from skyledger.release import layout
 from skyledger.system.errors import ReleaseRefusedError
 
 
@@ -19,11 +22,21 @@ async def resolve_release_campaign(client: OperatorClient, campaign: str | None)
 
 async def check_release(
     client: OperatorClient, campaign: str | None = None, *, allows_mixed_software: bool = False
-) -> str:
-    """Return the campaign's name, or raise `ReleaseRefusedError` if publication would. Commits nothing."""
+) -> tuple[str, dict[str, RowAccount]]:
+    """Return the campaign's name and row accounts, or raise `ReleaseRefusedError` if publication would."""
     name = await resolve_release_campaign(client, campaign)
-    await _request_release(client, name, is_check_only=True, allows_mixed_software=allows_mixed_software)
-    return name
+    reply = await _request_release(
+        client, name, is_check_only=True, allows_mixed_software=allows_mixed_software
+    )
+    release = (await client.get_records(name)).release if not reply.row_accounts else None
+    return name, await read_row_accounts(client, release) if release else reply.row_accounts
+
+
+async def read_row_accounts(client: OperatorClient, release: Release) -> dict[str, RowAccount]:
+    """A release before version 5 has none."""
+    if (file := release.documents.get(layout.ROW_ACCOUNTS_PATH)) is None:
+        return {}
+    return layout.decode_row_accounts(await client.stores.read_file(file, list(client.cluster.sites)))
 
 
 async def publish_release(
@@ -31,28 +44,28 @@ async def publish_release(
 ) -> Release:
     """Return the campaign's release, committing it first if there is none. Raises `ReleaseRefusedError`."""
     name = await resolve_release_campaign(client, campaign)
-    release = await _request_release(
+    reply = await _request_release(
         client, name, is_check_only=False, allows_mixed_software=allows_mixed_software
     )
-    assert release is not None
-    return release
+    assert reply.release is not None
+    return reply.release
 
 
 async def _request_release(
     client: OperatorClient, campaign: str, *, is_check_only: bool, allows_mixed_software: bool
-) -> Release | None:
+) -> PublishReply:
     reply = await client.request_publication(
         campaign, is_check_only=is_check_only, allows_mixed_software=allows_mixed_software
     )
     if reply.release:  # A release is write-once, so a stale copy of the ledger also proves it.
-        return reply.release
+        return reply
     status = await client.get_status(campaign)
     if status.stale and (reply.refusal_reasons or not status.release):
         reasons = [_describe_stale_view(client.site), *reply.refusal_reasons]
         raise ReleaseRefusedError(reasons, is_permanent=False)
     if reply.refusal_reasons:
         raise ReleaseRefusedError(reply.refusal_reasons, is_permanent=reply.is_permanent)
-    return None
+    return reply
 
 
 def _describe_stale_view(site: str) -> str:

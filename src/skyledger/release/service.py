@@ -13,7 +13,7 @@ from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import (
     BUILD_RELEASE,
     COLLECT_FILES,
-    COUNT_PATCH_ROWS,
+    COMPARE_ROWS,
     FIND_CREDENTIALS,
     FIND_FILE_CONFLICT,
     INDEX_FILES,
@@ -28,10 +28,12 @@ from skyledger.protocol.release import (
     FileEntries,
     FileQuery,
     LeafIndex,
+    RowComparison,
+    RowComparisonRequest,
 )
+from skyledger.release.accounting.comparing import compare_rows
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
-from skyledger.release.dropped_rows import count_patch_rows
 from skyledger.release.environments import list_environments
 from skyledger.release.external_inputs import collect_entries, find_stored_conflict, index_stored_manifests
 from skyledger.release.leaf_index import index_leaves
@@ -61,7 +63,7 @@ class ReleaseService:
         network.register_handler(INDEX_LEAVES, self._index_leaves)
         network.register_handler(FIND_CREDENTIALS, self._find_credentials)
         network.register_handler(LIST_ENVIRONMENTS, self._list_environments)
-        network.register_handler(COUNT_PATCH_ROWS, self._count_patch_rows)
+        network.register_handler(COMPARE_ROWS, self._compare_rows)
         network.register_handler(VERIFY_SHARD, self._verify_shard)
         network.register_handler(INDEX_FILES, self._index_files)
         network.register_handler(COLLECT_FILES, lambda _, query: collect_entries(self._stores, query))
@@ -91,9 +93,9 @@ class ReleaseService:
         async with self._task_slots:
             return await list_environments(self._stores, blocks)
 
-    async def _count_patch_rows(self, _caller: Identity, blocks: list[AcceptedBlock]) -> bytes:
+    async def _compare_rows(self, _caller: Identity, request: RowComparisonRequest) -> list[RowComparison]:
         async with self._task_slots:
-            return await count_patch_rows(self._stores, blocks)
+            return await compare_rows(self._stores, request, lambda: self._load_expander(request.plan))
 
     async def _index_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
         async with self._task_slots:

@@ -142,7 +142,8 @@ def _audit_files(
         functools.partial(_select_metadata, directory),
     )
     expected[layout.SUMMARY_PATH] = hashlib.sha256(layout.encode_json(summary)).digest()
-    expected[layout.EXCLUSIONS_PATH] = _hash_exclusions(directory, graph, auditor)
+    encoder = ExclusionEncoder(auditor.operations, plan.camera if summary.version >= 5 else None)
+    expected[layout.EXCLUSIONS_PATH] = _hash_exclusions(directory, graph, auditor, encoder)
     raise_problems(compare_checksums(checksums, expected, "the provenance"))
 
 
@@ -182,8 +183,10 @@ def _verify_shards(
     return results, source.expected_checksums
 
 
-def _hash_exclusions(directory: Path, graph: BlockGraph, auditor: ReleaseAuditor) -> bytes:
-    exclusions_hash, encoder = hashlib.sha256(), ExclusionEncoder(auditor.operations)
+def _hash_exclusions(
+    directory: Path, graph: BlockGraph, auditor: ReleaseAuditor, encoder: ExclusionEncoder
+) -> bytes:
+    exclusions_hash = hashlib.sha256()
     for block in sorted(auditor.total.blocks_with_exclusions):
         is_patch_block = graph.is_patch_block(block)
         manifest = Manifest((directory / layout.format_manifest_path(block, is_patch_block)).read_bytes())

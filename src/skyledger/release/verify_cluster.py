@@ -71,7 +71,8 @@ async def verify_stored_release(
             raise
         return VerificationReport([str(error)], None), progress
     blocks = {accepted.block: accepted for accepted in list_accepted_blocks(records)}
-    summary, checksums = build_summary(records, plan), list_root_checksums(records, release.documents)
+    summary = build_summary(records, plan).with_document_counts(documents)
+    checksums = list_root_checksums(records, release.documents)
     stores: set[str] = set()
 
     def add_result(store: str, result: AuditResult) -> None:

@@ -23,5 +23,5 @@ class PolicySpec(StoredMap, frozen=True):
     max_excluded_fraction: Annotated[float, Meta(ge=0, le=1), AddedIn(2)] = 1.0  # Per stage.
     # A stage may have this many excluded jobs, up to half of its jobs, even above `max_excluded_fraction`.
     tolerated_exclusion_count: Annotated[int, Meta(ge=0), AddedIn(3)] = 0
-    allow_distant_rows: Annotated[bool, AddedIn(4)] = False  # See `release.dropped_rows`.
+    allow_distant_rows: Annotated[bool, AddedIn(4)] = False  # See `release.accounting`.
     exclude_after_s: Annotated[float, Meta(ge=0, le=1e9), AddedIn(4)] = 60.0

@@ -8,6 +8,7 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.records import Release
 from skyledger.release.environments import MIXTURE_REMEDY
 from skyledger.release.export import export_release
+from skyledger.release.layout import ReleaseSummary
 from skyledger.release.publish import publish_release
 from skyledger.release.waiting import FINAL_STATES, RetryPolicy
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
@@ -42,11 +43,11 @@ class Publisher:
             except (RpcError, ReleaseRefusedError) as error:
                 await self._handle_failure("publication", site, error)
 
-    async def export_campaign(self) -> None:
+    async def export_campaign(self) -> ReleaseSummary:
         while True:
             site = await self._monitor.wait_until(self._select_export_site)
             try:
-                await export_release(
+                summary = await export_release(
                     self._testbed.operators[site],
                     self._testbed.paths.new_release,
                     self._campaign,
@@ -58,7 +59,7 @@ class Publisher:
                     ),
                 )
                 self._testbed.paths.install_new_release()
-                return
+                return summary
             except RpcError as error:
                 await self._handle_failure("export", site, error)
 

@@ -10,6 +10,7 @@ import msgspec
 
 from skyledger.config.scenario import Scenario
 from skyledger.protocol.operator import SiteStatus, SlotUsage, Status, StoreBytes
+from skyledger.protocol.row_accounts import RowAccount
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.faults import FaultRecord
 
@@ -45,6 +46,7 @@ class Report(msgspec.Struct, kw_only=True):
     output_row_count: int = 0
     catalog_row_count: int = 0
     dropped_row_count: int | None = 0
+    row_accounts: dict[str, RowAccount] = {}
     accepted_job_count: int = 0
     peak_unaccepted_job_count: int = 0
     excluded_job_count: int = 0

@@ -172,7 +172,7 @@ class ScenarioRun:
             self._injector.cancel_triggers()
             logger.info("published release %s after %.1f s", self.report.release, self.report.makespan_s)
             with _time_phase(self.report, "export_s"):
-                await self._publisher.export_campaign()
+                self.report.row_accounts = (await self._publisher.export_campaign()).row_accounts or {}
         await asyncio.gather(self._wait_for_final_counters(), self._testbed.sample_disk_usage())
 
     @contextlib.asynccontextmanager

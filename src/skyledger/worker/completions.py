@@ -68,6 +68,8 @@ class CompletionBuffer:
         byte_count = row_count * _ROW_OVERHEAD_BYTES + sum(
             [len(data) for data, _ in results.outputs.values()]
         )
+        for leaf in results.leaves.values():
+            byte_count += sum(len(summary.position_sample or b"") for summary in leaf.table_summaries)
         self._parts[lease].append(TimedResults(results, job_seconds, finished_at))
         self.row_count += row_count
         self.byte_count += byte_count

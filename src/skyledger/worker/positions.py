@@ -1,20 +1,34 @@
-"""Describes the positions of a job's table, so that publication can tell wrong ones from a list of targets.
+"""Describes the positions of a job's table, so that publication can account for the rows that it dropped.
 
-One job cannot: for some patch, any distant list looks as if it were in another unit.
+One job cannot judge them: for some patch, any distant list of targets looks as if it were in another unit.
 """
 
 import numpy as np
 import pyarrow as pa
 import xxhash
 
-from skyledger.formats.catalog import read_degrees
-from skyledger.formats.rows_header import PositionFault
+from skyledger.formats.catalog import Leaf, compute_row_cells, read_degrees
+from skyledger.formats.numeric_types import list_large_integer_columns
+from skyledger.formats.position_samples import encode_sample
+from skyledger.formats.rows_header import PositionFault, TableSummary
 from skyledger.plan.arrays import FloatArray
 from skyledger.plan.search import compute_separations
 
 # Rounding, and an image that crosses ra = 0, can exceed 360 and 90.
 _MAX_RA_DEG = 370
 _MAX_DEC_DEG = 91
+
+
+def summarize_table(
+    table: pa.Table, leaf: Leaf, patch: int, order: int, cone: tuple[float, float, float] | None
+) -> TableSummary:
+    """`cone` contains the patch's images. It is None if the table is not trimmed by its own positions."""
+    large_columns = list_large_integer_columns(table) if leaf.row_count else ()
+    if cone is None or not table.num_rows:
+        return TableSummary(large_integer_columns=large_columns, position_sample=b"")
+    fault = PositionFault.NONE if leaf.row_count else find_position_fault(table, *cone)
+    sample = encode_sample(compute_row_cells(table)[1], patch, order)
+    return TableSummary(leaf.dropped_row_count, hash_positions(table), fault, large_columns, sample)
 
 
 def hash_positions(table: pa.Table) -> int:

@@ -13,10 +13,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.config.redaction import redact_job_text
-from skyledger.formats.catalog import CATALOG_OUTPUT, Leaf, encode_leaf
+from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
 from skyledger.formats.columns import get_value_buffers
-from skyledger.formats.numeric_types import list_large_integer_columns
-from skyledger.formats.rows_header import MAX_OUTPUT_BYTES, PositionFault, TableSummary
+from skyledger.formats.rows_header import MAX_OUTPUT_BYTES, TableSummary
 from skyledger.formats.table_leaves import count_leaf_rows, encode_table_leaf
 from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
@@ -25,7 +24,7 @@ from skyledger.software.records import Record
 from skyledger.specs.pipeline import REFERENCE_COLUMN, StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, format_failure
-from skyledger.worker.positions import find_position_fault, hash_positions
+from skyledger.worker.positions import summarize_table
 from skyledger.worker.processes.output_memory import MIN_CHECKED_BYTES
 
 _SIZE = struct.Struct("q")
@@ -169,14 +168,14 @@ class ResultConverter:
             self._check_leaf(catalog, catalog, patch, order)
             leaves = {name: encode_leaf(catalog, patch, order)}
             check_value_size(len(leaves[name].contents))
-            summaries = [_summarize_table(catalog, leaves[name], cone)]
+            summaries = [summarize_table(catalog, leaves[name], patch, order, cone)]
             for name in self.config.tables:
                 table = self._cast_table(name, tables[name][row])
                 self._check_leaf(table, catalog, patch, order)
                 leaves[name] = encode_table_leaf(table, catalog, patch, order)
                 check_value_size(len(leaves[name].contents))
-                is_dependent = REFERENCE_COLUMN in table.schema.names
-                summaries.append(_summarize_table(table, leaves[name], None if is_dependent else cone))
+                table_cone = None if REFERENCE_COLUMN in table.schema.names else cone
+                summaries.append(summarize_table(table, leaves[name], patch, order, table_cone))
         except (ValueError, pa.ArrowException) as error:
             results.add_error(row, OutputError(f"output {name!r}: {error}"))
             return {}
@@ -196,15 +195,6 @@ class ResultConverter:
         if not isinstance(table, pa.Table):
             raise ValueError(f"got {format_type_name(table)}; expected a pyarrow.Table")
         return cast_catalog(table, resolve_column_types(self.config, name))
-
-
-def _summarize_table(table: pa.Table, leaf: Leaf, cone: tuple[float, float, float] | None) -> TableSummary:
-    """`cone` contains the patch's images. It is None if the table is not trimmed by its own positions."""
-    large_columns = list_large_integer_columns(table) if leaf.row_count else ()
-    if cone is None or not table.num_rows:
-        return TableSummary(large_integer_columns=large_columns)
-    fault = PositionFault.NONE if leaf.row_count else find_position_fault(table, *cone)
-    return TableSummary(leaf.dropped_row_count, hash_positions(table), fault, large_columns)
 
 
 def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:

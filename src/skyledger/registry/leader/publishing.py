@@ -110,7 +110,7 @@ class Publisher:
             return PublishReply(reasons, is_permanent=True)
         if request.is_check_only:
             reply = await self._prepare_release(campaign, request)
-            return PublishReply(reply.refusal_reasons, reply.is_permanent)
+            return PublishReply(reply.refusal_reasons, reply.is_permanent, row_accounts=reply.row_accounts)
         reply = PublishReply()
         if campaign.ledger.header.release is None:
             reply = await self._commit_release(campaign, request)

@@ -49,6 +49,7 @@ class ReleaseAuditor:
         """`checksums` have passed `check_root_digest`. Both mappings are by path in an export."""
         self.total = AuditResult()
         self._summary = summary
+        self._documents = documents
         self._plan = plan
         self._checksums = checksums
         graph, blocks = plan.graph, list(range(plan.graph.block_count))
@@ -110,7 +111,7 @@ class ReleaseAuditor:
                 f"{exposure_count} exposures x {detector_count} detectors"
             )
         expected_summary = msgspec.structs.replace(
-            self._summary,
+            self._summary.with_document_counts(self._documents),
             plan_digest=self._checksums[layout.PLAN_PATH].hex(),
             exposure_count=exposure_count,
             image_job_count=total.image_job_count,
@@ -127,6 +128,7 @@ class ReleaseAuditor:
         stage, release_format = self._plan.pipeline.patch, self._summary.format
         paths = [*layout.REQUIRED_PATHS, *self.manifest_paths.values()]
         paths += [layout.CANDIDATE_PATH] * self._summary.is_candidate
+        paths += [layout.ROW_ACCOUNTS_PATH] * (layout.ROW_ACCOUNTS_PATH in self._checksums)
         if release_format == layout.FORMATS[1]:
             paths += hats.METADATA_PATHS * (CATALOG_OUTPUT in stage.publish)
         else:

@@ -11,9 +11,11 @@ import pyarrow as pa
 
 from skyledger.config.redaction import redact_credentials
 from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.plan.plan import decode_plan
 from skyledger.release import hats
 from skyledger.release.collection.model import Collection
-from skyledger.release.layout import ReleaseSummary
+from skyledger.release.exclusions import name_detector
+from skyledger.release.layout import PLAN_PATH, ReleaseSummary
 from skyledger.system.disk import Buffer
 
 
@@ -86,20 +88,24 @@ class Catalog:
 
 
 async def iterate_public_exclusions(files: ReleaseFiles) -> AsyncGenerator[bytes, None]:
-    """Yield exclusions.jsonl without the credentials that a release of an earlier skyledger may have."""
-    remainder = b""
+    """Yield exclusions.jsonl with detector labels and without credentials, also for an earlier release."""
+    remainder, labels = b"", dict[int, int | str]()
     async with contextlib.aclosing(files.iterate_exclusions()) as chunks:
         async for chunk in chunks:
             lines, _, remainder = (remainder + chunk).rpartition(b"\n")
+            if not labels and b'"detector"' in lines:
+                contents = await (await files.open_document(PLAN_PATH)).read_contents()
+                labels = (await asyncio.to_thread(decode_plan, contents)).camera.labels_by_number
             if lines:
-                yield await asyncio.to_thread(_redact_reasons, lines)
+                yield await asyncio.to_thread(_convert_lines, lines, labels)
 
 
-def _redact_reasons(lines: bytes) -> bytes:
+def _convert_lines(lines: bytes, labels: dict[int, int | str]) -> bytes:
     rows = msgspec.json.Decoder().decode_lines(lines)
-    return msgspec.json.Encoder().encode_lines(
-        row | {"reason": redact_credentials(row["reason"])} for row in rows
-    )
+    for row in rows:
+        row["reason"] = redact_credentials(row["reason"])
+        name_detector(row, labels)
+    return msgspec.json.Encoder().encode_lines(rows)
 
 
 async def load_catalog(files: ReleaseFiles) -> Catalog:

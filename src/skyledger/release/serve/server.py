@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import PurePosixPath
 
@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.release import hats, layout
+from skyledger.release.candidate import NOTICE
 from skyledger.release.collection.descriptions import COLLECTION_PATH, encode_collection
 from skyledger.release.serve import cone, responses, votable
 from skyledger.release.serve.cache import LoadingCache
@@ -90,6 +91,17 @@ def describe_urls(base_url: str, release: ReleaseFiles) -> dict[str, str]:
     }
 
 
+async def describe_candidate(release: ReleaseFiles) -> dict[str, str]:
+    """Return the `notice` that goes with a candidate's URLs, and nothing for a release."""
+    if not layout.is_candidate_name(release.campaign):
+        return {}
+    return {"notice": f"{NOTICE} {(await release.read_summary()).describe_missing_shards()}".strip()}
+
+
+async def list_release_urls(base_url: str, releases: Iterable[ReleaseFiles]) -> list[dict[str, str]]:
+    return [describe_urls(base_url, item) | await describe_candidate(item) for item in list(releases)]
+
+
 class _Handlers:
     def __init__(
         self,
@@ -104,7 +116,7 @@ class _Handlers:
         self._catalogs = LoadingCache[Catalog](tasks, MAX_CACHED_CATALOGS, lambda _: 1)
         self._tasks = tasks
         self._searcher = searcher
-        self._pages = PageHandlers(self._searcher, public_columns)
+        self._pages = PageHandlers(tasks, self._searcher, public_columns)
         self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     async def load_catalogs(self, _application: web.Application) -> None:
@@ -138,9 +150,7 @@ class _Handlers:
         if accepts_html(request):
             return await send_page(request, render_index(self._releases.values()))
         base_url = self._get_base_url(request)
-        return web.json_response(
-            {"releases": [describe_urls(base_url, item) for item in self._releases.values()]}
-        )
+        return web.json_response({"releases": await list_release_urls(base_url, self._releases.values())})
 
     async def describe_release(self, request: web.Request) -> web.StreamResponse:
         catalog = await self._get_catalog(request.match_info["campaign"])
@@ -159,6 +169,7 @@ class _Handlers:
         return web.json_response(
             {
                 **urls,
+                **await describe_candidate(catalog.files),
                 "row_count": await catalog.count_rows(),
                 "max_cone_radius": cone.compute_max_radius(catalog),
                 "max_cone_row_count": cone.compute_max_row_count(catalog),

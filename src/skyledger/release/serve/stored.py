@@ -33,7 +33,7 @@ from skyledger.release.collection.model import (
     load_collection,
 )
 from skyledger.release.exclusions import ExclusionEncoder
-from skyledger.release.layout import OPERATIONS_PATH, PLAN_PATH, ReleaseSummary
+from skyledger.release.layout import OPERATIONS_PATH, PLAN_PATH, SUMMARIZED_PATHS, ReleaseSummary
 from skyledger.release.operations import Operations
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
@@ -91,7 +91,11 @@ class StoredRelease:
     async def read_summary(self) -> ReleaseSummary:
         async def load_summary() -> ReleaseSummary:
             records = CampaignRecords(self._spec, list(self._records.values()), [], self._release, None)
-            return await asyncio.to_thread(build_summary, records, await read_plan(self._client, self._spec))
+            plan = await read_plan(self._client, self._spec)
+            documents = {
+                path: await self._read_document(path) for path in SUMMARIZED_PATHS if path in self._documents
+            }
+            return (await asyncio.to_thread(build_summary, records, plan)).with_document_counts(documents)
 
         return await self._caches.summaries.get_value(self.root_digest, load_summary)
 

@@ -1,39 +1,28 @@
-"""Follows an object of a served release to its patch job and exposures, and explains sky without objects."""
+"""Follows an object of a served release to its patch job and exposures."""
 
 import asyncio
 from collections.abc import Sequence
 from functools import partial
-from typing import NamedTuple
 
 import msgspec
-import numpy as np
 from cachetools import TTLCache
 
 from skyledger.config.redaction import redact_credentials
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.records import find_jobs, select_rows
-from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.graph import BlockGraph
-from skyledger.plan.plan import Plan, decode_plan
+from skyledger.plan.plan import decode_plan
 from skyledger.protocol.trace import RowSelection, SelectedRows
 from skyledger.release import layout
 from skyledger.release.operations import Operations
 from skyledger.release.serve.catalog import ReleaseFiles
+from skyledger.release.serve.sky_coverage import SkyCoverage
 from skyledger.release.trace.model import Trace
 from skyledger.release.trace.tracer import Page, Tracer
-from skyledger.system.errors import InputError
 
 PAGE_IMAGE_COUNT = 100
 PLAN_LIFETIME_S = 600.0
-
-
-class SkyGaps(NamedTuple):
-    """The patches that have no objects for another reason than an empty sky."""
-
-    unobserved_count: int
-    missing_count: int  # In shards that a candidate lacks.
-    exclusion_reasons: dict[int, str]  # By patch.
 
 
 class ObjectTracer:
@@ -43,6 +32,7 @@ class ObjectTracer:
         self._public_columns = public_columns
         self._lock = asyncio.Lock()
         self._tracers: TTLCache[str, Tracer] = TTLCache(1, PLAN_LIFETIME_S)
+        self._coverages: TTLCache[str, SkyCoverage] = TTLCache(1, PLAN_LIFETIME_S)
 
     async def trace_object(self, files: ReleaseFiles, object_id: int, offset: int) -> Trace:
         async with self._lock:
@@ -56,42 +46,19 @@ class ObjectTracer:
                 image.result["exclusion_reason"] = redact_credentials(reason)
         return trace
 
-    async def get_plan(self, files: ReleaseFiles) -> Plan:
+    async def get_coverage(self, files: ReleaseFiles) -> SkyCoverage:
+        """It shares the tracer's plan."""
         async with self._lock:
-            return (await self._get_tracer(files)).expander.plan
-
-    async def find_sky_gaps(self, files: ReleaseFiles, patches: IntArray) -> SkyGaps:
-        """Classify `patches`, which have no leaf."""
-        if not len(patches):
-            return SkyGaps(0, 0, {})
-        async with self._lock:
-            plan = (await self._get_tracer(files)).expander.plan
-            planned = patches[plan.patches.take(plan.patches.searchsorted(patches), mode="clip") == patches]
-            shards = plan.shards.find_shards(planned, plan.patch_order)
-            missing_count, reasons = 0, dict[int, str]()
-            for shard in np.unique(shards).tolist():
-                try:
-                    file = await files.open_manifest(shard, is_patch_block=True)
-                except InputError:
-                    missing_count += int(np.count_nonzero(shards == shard))
-                else:
-                    reasons |= await asyncio.to_thread(_read_reasons, await file.read_contents(), planned)
-        return SkyGaps(len(patches) - len(planned), missing_count, reasons)
+            expander = (await self._get_tracer(files)).expander
+            if (coverage := self._coverages.get(files.root_digest)) is None:
+                coverage = SkyCoverage(files, expander, (await files.read_summary()).excluded_job_count > 0)
+            self._coverages[files.root_digest] = coverage
+            return coverage
 
     async def _get_tracer(self, files: ReleaseFiles) -> Tracer:
         tracer = self._tracers.get(files.root_digest) or await _open_tracer(files)
         self._tracers[files.root_digest] = tracer
         return tracer
-
-
-def _read_reasons(manifest: bytes, patches: IntArray) -> dict[int, str]:
-    """Every patch of a plan has an image, and `input_count` omits the excluded ones."""
-    rows = Manifest(manifest).read_columns(["patch", "exclusion_reason", "input_count"]).to_pylist()
-    return {
-        row["patch"]: redact_credentials(row["exclusion_reason"] or "all its images are excluded")
-        for row in rows
-        if (row["exclusion_reason"] is not None or row["input_count"] == 0) and row["patch"] in patches
-    }
 
 
 async def _open_tracer(files: ReleaseFiles) -> Tracer:

@@ -15,22 +15,22 @@ from aiohttp import hdrs, web
 from cachetools import LRUCache
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
-from skyledger.plan.arrays import IntArray
-from skyledger.plan.search import find_cone_cells
 from skyledger.protocol.release import OBJECTS_PER_PATCH
 from skyledger.release.serve import cone, responses, votable
+from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import Catalog, ReleaseFiles, iterate_public_exclusions
 from skyledger.release.serve.pages import coverage, objects
-from skyledger.release.serve.pages.markup import CONTENT_SECURITY_POLICY
+from skyledger.release.serve.pages.markup import CONTENT_SECURITY_POLICY, Markup
 from skyledger.release.serve.pages.release import render_release
 from skyledger.release.serve.projection import list_default_columns
 from skyledger.release.serve.tracing import ObjectTracer
-from skyledger.system.errors import InputError
+from skyledger.system.errors import InputError, SkyledgerError
 
 MAX_LISTED_EXCLUSIONS = 200
 MAX_LISTED_COLUMNS = 12
 MAX_SEARCH_ROWS = 10_000
-MAX_CACHED_EXCLUSION_LISTS = 100
+MAX_CACHED_RELEASES = 100
+AREA_TIMEOUT_S = 10.0
 MIN_RADIUS = 1e-9  # In degrees. A `ConeQuery` with radius 0 requests only the columns.
 
 
@@ -52,17 +52,23 @@ async def send_page(request: web.Request, page: str, status: int = 200) -> web.S
 
 
 class PageHandlers:
-    def __init__(self, searcher: cone.ConeSearcher, public_columns: Sequence[str]) -> None:
+    def __init__(
+        self, tasks: asyncio.TaskGroup, searcher: cone.ConeSearcher, public_columns: Sequence[str]
+    ) -> None:
         self._searcher = searcher
         self._tracer = ObjectTracer(public_columns)
-        self._exclusions: LRUCache[str, list[dict[str, Any]]] = LRUCache(MAX_CACHED_EXCLUSION_LISTS)
+        self._exclusions: LRUCache[str, list[dict[str, Any]]] = LRUCache(MAX_CACHED_RELEASES)
+        self._areas = LoadingCache[float](tasks, MAX_CACHED_RELEASES, lambda _: 1)
 
     async def show_release(self, request: web.Request, catalog: Catalog, url: str) -> web.StreamResponse:
         summary, exclusions = await catalog.files.read_summary(), await self._get_exclusions(catalog.files)
         example, leaves = coverage.Cone(0, 0, 60), catalog.collection.tables[CATALOG_OUTPUT].leaves
         if len(leaves):
             example = await self._find_example_cone(catalog, int(leaves["row_count"].argmax()))
-        page = await asyncio.to_thread(render_release, summary, catalog.collection, exclusions, example, url)
+        area = await self._get_area(catalog.files)
+        page = await asyncio.to_thread(
+            render_release, summary, catalog.collection, area, exclusions, example, url
+        )
         return await send_page(request, page)
 
     async def show_search(self, request: web.Request, catalog: Catalog) -> web.StreamResponse:
@@ -79,15 +85,12 @@ class PageHandlers:
             query = cone.ConeQuery(ra, dec, max(radius, MIN_RADIUS), columns=names)
             if "download" in request.query:
                 return await self._send_votable(request, catalog, query._replace(verbosity=3, columns=()))
-            gaps = await self._tracer.find_sky_gaps(
-                catalog.files, _find_patches_without_leaves(catalog, query)
-            )
             result = await self._searcher.search_cone(catalog, query, MAX_SEARCH_ROWS)
             download_url = "search?" + urlencode({**request.query, "download": "votable"})
             results = objects.build_results(
                 query, result.fields, _list_rows(result), download_url, cone.compute_max_row_count(catalog)
             )
-            contents, status = [*objects.build_gap_alerts(gaps), *results], 200
+            contents, status = [*await self._describe_gaps(catalog.files, query), *results], 200
         except cone.TooManyRowsError:
             max_count = (
                 cone.compute_max_row_count(catalog) if "download" in request.query else MAX_SEARCH_ROWS
@@ -137,29 +140,34 @@ class PageHandlers:
         return coverage.build_example_cone(table, leaf, float(row["ra"]), float(row["dec"]))
 
     async def _get_exclusions(self, files: ReleaseFiles) -> list[dict[str, Any]]:
-        """Return the first exclusions, with the detector labels that commands accept instead of numbers."""
         if (exclusions := self._exclusions.get(files.root_digest)) is None:
-            exclusions = await _read_first_exclusions(files)
-            if images := [item for item in exclusions if "detector" in item]:
-                labels = (await self._tracer.get_plan(files)).camera.labels_by_number
-                for image in images:
-                    image["detector"] = labels[image["detector"]]
-            self._exclusions[files.root_digest] = exclusions
+            exclusions = self._exclusions[files.root_digest] = await _read_first_exclusions(files)
         return exclusions
+
+    async def _get_area(self, files: ReleaseFiles) -> float | None:
+        """Return the covered square degrees, or None if that takes long or a manifest cannot be read."""
+
+        async def estimate_area() -> float:
+            return await (await self._tracer.get_coverage(files)).estimate_area()
+
+        try:
+            async with asyncio.timeout(AREA_TIMEOUT_S):  # The estimate continues, for a later request.
+                return await self._areas.get_value(files.root_digest, estimate_area)
+        except (TimeoutError, SkyledgerError):
+            return None
+
+    async def _describe_gaps(self, files: ReleaseFiles, query: cone.ConeQuery) -> list[Markup]:
+        try:
+            gaps = await (await self._tracer.get_coverage(files)).find_gaps(query.ra, query.dec, query.radius)
+        except SkyledgerError as error:
+            return [objects.build_alert(f"Whether the images cover this cone is unknown: {error}")]
+        return objects.build_gap_alerts(gaps)
 
 
 def _parse_integer(request: web.Request, name: str, default: str = "") -> int:
     if not re.fullmatch("[0-9]{1,19}", text := request.query.get(name, default).strip()) or int(text) >> 62:
         raise InputError(f"{name}: expected an integer from 0 to {2**62 - 1}, got {text!r}")
     return int(text)
-
-
-def _find_patches_without_leaves(catalog: Catalog, query: cone.ConeQuery) -> IntArray:
-    table = catalog.collection.tables[CATALOG_OUTPUT]
-    patches = find_cone_cells(query.ra, query.dec, query.radius, catalog.order)
-    return patches.compress(
-        table.patches.searchsorted(patches) == table.patches.searchsorted(patches, "right")
-    )
 
 
 def _list_rows(result: cone.ConeResult) -> list[dict[str, str]]:

@@ -19,12 +19,12 @@ from skyledger.release.serve.pages.markup import (
     build_section,
     build_table,
 )
-from skyledger.release.serve.tracing import SkyGaps
+from skyledger.release.serve.sky_coverage import SkyGaps
 from skyledger.release.trace.model import Trace
 from skyledger.tables.arrow import get_column_metadata
 
 MAX_LISTED_OBJECTS = 200
-MAX_LISTED_EXCLUDED_PATCHES = 5
+MAX_LISTED_EXCLUDED_JOBS = 5
 
 Row = Mapping[str, str]  # Text by column name.
 
@@ -49,19 +49,37 @@ def build_alert(message: str) -> Markup:
 
 def build_gap_alerts(gaps: SkyGaps) -> list[Markup]:
     """The patches of a cone include a few that nearly overlap it."""
-    examples = [f"patch {patch}: {reason}" for patch, reason in gaps.exclusion_reasons.items()]
-    if len(examples) > MAX_LISTED_EXCLUDED_PATCHES:
-        examples[MAX_LISTED_EXCLUDED_PATCHES:] = ["..."]
-    causes = [
-        (len(gaps.exclusion_reasons), f"were excluded ({'; '.join(examples)})"),
-        (gaps.missing_count, "are missing from this candidate"),
-        (gaps.unobserved_count, "are outside the survey"),
+    patches = _format_examples([f"patch {patch}: {reason}" for patch, reason in gaps.patch_reasons.items()])
+    images = _format_examples(["exposure {}, detector {}: {}".format(*item) for item in gaps.excluded_images])
+    patch_causes = [
+        (len(gaps.patch_reasons), f"were excluded ({patches})"),
+        (gaps.missing_patch_count, "are missing from this candidate"),
     ]
-    return [
-        build_alert(f"{count:,} sky patch(es) in or next to this cone have no objects because they {cause}.")
-        for count, cause in causes
+    area_causes = [
+        (gaps.excluded_fraction, f"is covered only by images that were excluded ({images})"),
+        (gaps.unobserved_fraction, "is outside the survey: no image covers it"),
+    ]
+    messages = [
+        f"{count:,} sky patch(es) in or next to this cone have no objects because they {cause}."
+        for count, cause in patch_causes
         if count
     ]
+    messages += [f"{_format_fraction(fraction)} {cause}." for fraction, cause in area_causes if fraction]
+    return list(map(build_alert, messages))
+
+
+def _format_examples(examples: list[str]) -> str:
+    omitted_count = len(examples) - MAX_LISTED_EXCLUDED_JOBS
+    return "; ".join(
+        examples[:MAX_LISTED_EXCLUDED_JOBS] + [f"and {omitted_count:,} more"] * (omitted_count > 0)
+    )
+
+
+def _format_fraction(fraction: float) -> str:
+    if fraction == 1:
+        return "This cone"
+    percent = round(100 * fraction)
+    return {0: "Under 1%", 100: "Over 99%"}.get(percent, f"About {percent}%") + " of this cone"
 
 
 def build_results(

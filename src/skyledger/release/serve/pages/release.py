@@ -1,6 +1,7 @@
 """The list of releases, and the page that describes one."""
 
 import json
+import math
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -9,6 +10,7 @@ import pyarrow as pa
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.table_leaves import is_dependent_table
 from skyledger.release import hats
+from skyledger.release.accounting.descriptions import describe_row_accounts
 from skyledger.release.collection.model import Collection, Table
 from skyledger.release.layout import EXCLUSIONS_PATH, ReleaseSummary, is_candidate_name
 from skyledger.release.serve.catalog import ReleaseFiles
@@ -25,7 +27,7 @@ from skyledger.release.serve.pages.markup import (
     build_section,
     build_table,
 )
-from skyledger.release.serve.pages.objects import build_search_form
+from skyledger.release.serve.pages.objects import build_alert, build_search_form
 from skyledger.release.serve.projection import list_default_columns
 from skyledger.release.serve.votable import REQUIRED_FIELDS
 from skyledger.tables.arrow import get_column_metadata
@@ -44,16 +46,16 @@ def render_index(releases: Iterable[ReleaseFiles]) -> str:
 def render_release(
     summary: ReleaseSummary,
     collection: Collection,
+    area: float | None,
     exclusions: Sequence[dict[str, Any]],
     cone: coverage.Cone,
     url: str,
 ) -> str:
-    """Render the page at `url`. `exclusions` are the first lines of exclusions.jsonl."""
+    """Render the page at `url`. `area` is in square degrees. `exclusions` start exclusions.jsonl."""
     catalog, prefix = collection.tables[CATALOG_OUTPUT], f"./{summary.public_name}"
-    area = len(catalog.leaves) * coverage.compute_patch_area(catalog)
     counts = {
         "Objects": f"{summary.catalog_row_count:,}",
-        "Area with objects": f"{area:,.{2 if area < 100 else 0}f} deg²",
+        "Area of the images used": _format_area(area),
         "Exposures in the campaign" if summary.is_candidate else "Exposures": f"{summary.exposure_count:,}",
         "Detector images": f"{summary.image_job_count:,}",
         "Sky patches": f"{summary.patch_job_count:,}",
@@ -66,6 +68,7 @@ def render_release(
         f"{'Candidate' if summary.is_candidate else 'Release'} {summary.campaign}",
         [build_link("All releases", "./")],
         *build_candidate_notices(summary.public_name),
+        *map(build_alert, filter(None, [summary.describe_missing_shards()])),
         build_element("p", "A sky survey catalog, in which every object can be traced to its exposures."),
         build_definitions(counts.items()),
         build_element(
@@ -83,8 +86,21 @@ def render_release(
         build_section(
             "Tables and columns", *(_describe_table(table, summary) for table in collection.tables.values())
         ),
+        *_describe_dropped_rows(summary),
         build_section("Exclusions", *_describe_exclusions(summary, exclusions, prefix)),
     )
+
+
+def _format_area(area: float | None) -> str:
+    if area is None:
+        return "not yet known"
+    rounded = float(f"{area:.2g}")  # The estimate's precision.
+    return f"about {rounded:,.{max(0, 1 - math.floor(math.log10(rounded or 10)))}f} deg²"
+
+
+def _describe_dropped_rows(summary: ReleaseSummary) -> list[Markup]:
+    paragraphs = [build_element("p", text) for text in describe_row_accounts(summary.row_accounts or {})]
+    return [build_section("Dropped and duplicated rows", *paragraphs)] if paragraphs else []
 
 
 def _build_examples(collection: Collection, url: str, cone: coverage.Cone) -> list[Markup]:

@@ -1,0 +1,285 @@
+"""A store's part of the accounting: it compares some shards' dropped rows with the leaves around them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from skyledger.formats.manifest import Manifest
+from skyledger.formats.position_samples import (
+    MATCH_ORDER,
+    convert_cells_to_vectors,
+    get_parent_cells,
+    is_beside_border,
+)
+from skyledger.formats.rows_header import MAX_SAMPLED_ROWS, Records
+from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
+from skyledger.plan.coverage import compute_image_corners, convert_to_vectors, measure_nearest_distances
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
+from skyledger.plan.shards import Shards
+from skyledger.protocol.release import RowComparison, RowComparisonRequest
+from skyledger.release.accepted import read_manifests
+from skyledger.release.accounting.matching import (
+    COPY_RADIUS_ARCSEC,
+    JobRows,
+    find_copies,
+    find_duplicates,
+    find_nearest,
+    find_omissions,
+    list_surrounding_cells,
+)
+from skyledger.release.accounting.model import (
+    DROPPED_DTYPE,
+    KEPT_DTYPE,
+    MAX_POINTING_ERROR_DEG,
+    MAX_STRAY_ROWS,
+    Fate,
+)
+from skyledger.release.accounting.reading import ShardTable, read_leaf_cells
+from skyledger.store.client import StoreClient
+from skyledger.system.concurrency import process_items
+
+MAX_CONCURRENT_LEAVES = 16
+MAX_EXAMINED_MATCHES = 64  # Of one job's remeasured rows. Each is compared with all of the job's images.
+
+_UNMATCHED = -1
+
+ExpanderLoader = Callable[[], Awaitable[PlanExpander]]
+
+
+async def compare_rows(
+    stores: StoreClient, request: RowComparisonRequest, load_expander: ExpanderLoader
+) -> list[RowComparison]:
+    """Return a result for each of `request.tables`. Only a row without an exact match needs the plan."""
+    manifests: dict[int, bytes] = {}
+    return [
+        await _TableComparison(stores, request, table, manifests).compare_rows(load_expander)
+        for table in request.tables
+    ]
+
+
+class _TableComparison:
+    """In this class, a shard is an index into `request.blocks`."""
+
+    def __init__(
+        self, stores: StoreClient, request: RowComparisonRequest, table: str, manifests: dict[int, bytes]
+    ) -> None:
+        self._stores = stores
+        self._request = request
+        self._table = table
+        self._manifests = manifests
+        self._order = request.patch_order
+        self._shards = Shards(*np.array(request.cells).T)
+        self._tables: dict[int, ShardTable] = {}
+
+    async def compare_rows(self, load_expander: ExpanderLoader) -> RowComparison:
+        await self._load_shards(self._request.compared_indexes)
+        tables = [self._tables[shard] for shard in self._request.compared_indexes]
+        border = _concatenate_rows(table.border_rows for table in tables)
+        rows = _concatenate_rows(table.dropped_rows for table in tables)
+        await self._load_shards(await asyncio.to_thread(self._list_needed_shards, border, rows))
+        kept, dropped = await asyncio.to_thread(self._collect_border_rows)
+        fates = await self._match_leaves(rows)
+        omitted_cells = await asyncio.to_thread(self._match_across_borders, rows, fates, kept, dropped)
+        distances = np.zeros(len(fates), np.float32)
+        contradicting_patches: set[int] = set()
+        if np.isin(fates, (_UNMATCHED, Fate.REMEASURED, Fate.UNPLANNED, Fate.REMOTE)).any():
+            contradicting_patches = await asyncio.to_thread(
+                self._compare_with_images, await load_expander(), rows, fates, distances
+            )
+        duplicate_cells = await asyncio.to_thread(find_duplicates, border, kept, dropped)
+        jobs = await asyncio.to_thread(_summarize_jobs, tables, rows, fates, distances)
+        jobs["has_contradiction"] = np.isin(jobs["patch"], list(contradicting_patches))
+        return RowComparison(
+            kept=b"".join(map(_encode_kept_counts, tables)),
+            dropped=jobs.tobytes(),
+            duplicate_count=len(duplicate_cells),
+            omitted_count=len(omitted_cells),
+            border_cells=np.append(duplicate_cells, omitted_cells)[:1].tolist(),
+            unchecked_patch_count=sum(map(_count_unchecked_patches, tables)),
+        )
+
+    async def _load_shards(self, shards: list[int]) -> None:
+        unread = [shard for shard in shards if shard not in self._manifests]
+        contents = await read_manifests(self._stores, [self._request.blocks[shard] for shard in unread])
+        self._manifests.update(zip(unread, contents, strict=True))
+
+        def parse_manifests() -> None:
+            for shard in set(shards) - self._tables.keys():
+                manifest, holders = Manifest(self._manifests[shard]), self._request.blocks[shard].holders
+                self._tables[shard] = ShardTable(manifest, self._table, self._order, holders)
+
+        await asyncio.to_thread(parse_manifests)
+
+    def _list_needed_shards(self, border: JobRows, dropped: JobRows) -> list[int]:
+        cells = np.append(border.cells, dropped.cells[is_beside_border(dropped.cells, self._order)])
+        adjacent = list_surrounding_cells(cells).ravel() >> 2 * (MATCH_ORDER - self._order)
+        patches = sort_unique(np.append(adjacent, get_parent_cells(dropped.cells, self._order)))
+        shards = self._shards.find_shards(patches, self._order)
+        return list(sort_unique(shards[shards >= 0]).tolist())
+
+    def _collect_border_rows(self) -> tuple[JobRows, JobRows]:
+        """Return the kept and the dropped rows beside any patch's border."""
+        kept = _concatenate_rows(table.border_rows for table in self._tables.values())
+        dropped = _concatenate_rows(
+            table.dropped_rows.select_rows(is_beside_border(table.dropped_rows.cells, self._order))
+            for table in self._tables.values()
+        )
+        return kept.select_rows(kept.cells.argsort()), dropped.select_rows(dropped.cells.argsort())
+
+    def _find_job(self, patch: int) -> tuple[ShardTable | None, int | None]:
+        table = self._tables.get(self._shards.find_shards(np.array([patch]), self._order).item())
+        return table, table.find_job(patch) if table else None
+
+    async def _match_leaves(self, rows: JobRows) -> IntArray:
+        """Return the fate of each of the dropped `rows`, as far as its owner's leaf tells it."""
+        fates, owners = (
+            np.full(len(rows.cells), _UNMATCHED, np.int8),
+            get_parent_cells(rows.cells, self._order),
+        )
+
+        def match_leaf(indexes: IntArray, leaf: IntArray) -> None:
+            for job_rows in _group_indexes(indexes, rows.job_patches):
+                fates[job_rows[find_copies(rows.cells[job_rows], leaf)]] = Fate.COPIED
+            indexes = indexes[fates[indexes] == _UNMATCHED]
+            others, distances = find_nearest(rows.cells[indexes], leaf)
+            fates[indexes[others >= 0]] = Fate.REMEASURED
+            # An equal position that `find_copies` did not match is a row more than the owner has.
+            fates[indexes[(distances > 0) & (distances <= COPY_RADIUS_ARCSEC)]] = Fate.COPIED
+
+        async def match_owner(indexes: IntArray) -> None:
+            table, job = self._find_job(owners.item(indexes[0]))
+            if table is None or job is None:
+                fates[indexes] = Fate.UNPLANNED if table else Fate.REMOTE
+            elif table.is_excluded[job]:
+                fates[indexes] = Fate.EXCLUDED
+            elif table.row_counts[job]:
+                leaf = await read_leaf_cells(self._stores, table.get_leaf_range(job), table.holders)
+                await asyncio.to_thread(match_leaf, indexes, leaf)
+
+        groups = await asyncio.to_thread(lambda: list(_group_indexes(owners.argsort(kind="stable"), owners)))
+        await process_items(match_owner, groups, MAX_CONCURRENT_LEAVES)
+        return fates
+
+    def _match_across_borders(
+        self, rows: JobRows, fates: IntArray, kept: JobRows, dropped: JobRows
+    ) -> IntArray:
+        """Update `fates`, and return one cell for each object that both patches dropped."""
+        is_open = np.isin(fates, (_UNMATCHED, Fate.UNPLANNED, Fate.REMOTE))
+        indexes = np.flatnonzero(is_open & is_beside_border(rows.cells, self._order))
+        job_patches = rows.job_patches[indexes]
+        others, _ = find_nearest(
+            rows.cells[indexes], kept.cells, lambda row, other: kept.job_patches[other] != job_patches[row]
+        )
+        fates[indexes[others >= 0]] = Fate.REMEASURED
+        indexes = indexes[others < 0]
+        indexes = indexes[find_omissions(rows.select_rows(indexes), dropped, self._order)]
+        fates[indexes] = Fate.OMITTED
+        cells = rows.cells[indexes]
+        return cells[get_parent_cells(cells, self._order) < rows.job_patches[indexes]]
+
+    def _compare_with_images(
+        self, expander: PlanExpander, rows: JobRows, fates: IntArray, distances: FloatArray
+    ) -> set[int]:
+        """Decide the remaining `fates`, and set `distances`. Return the jobs with `has_contradiction`."""
+        plan, owners, patches = expander.plan, get_parent_cells(rows.cells, self._order), set()
+        is_remote = fates == Fate.REMOTE
+        fates[np.flatnonzero(is_remote)[~np.isin(owners[is_remote], plan.patches)]] = Fate.UNPLANNED
+        reach_deg = plan.camera.detector_diameter_deg + compute_cell_radius_deg(self._order)
+        min_cosine = np.cos(np.radians(min(reach_deg + MAX_POINTING_ERROR_DEG, 180)))
+        open_rows = np.flatnonzero(np.isin(fates, (_UNMATCHED, Fate.REMEASURED, Fate.UNPLANNED)))
+        for indexes in _group_indexes(open_rows, rows.job_patches):
+            patch, is_match = rows.job_patches.item(indexes[0]), fates[indexes] == Fate.REMEASURED
+            matches = indexes[is_match][:: 1 + np.count_nonzero(is_match) // MAX_EXAMINED_MATCHES]
+            indexes = np.sort(np.append(indexes[~is_match], matches))
+            center = convert_to_vectors(*compute_centers(patch, self._order))
+            is_distant = center @ convert_cells_to_vectors(rows.cells[indexes]) < min_cosine
+            is_distant &= fates[indexes] == Fate.UNPLANNED
+            fates[indexes[is_distant]] = Fate.DISTANT
+            images = _list_images(expander, patch)
+            corners = compute_image_corners(plan, *np.divmod(images, plan.camera.detector_count))
+            for group in _group_indexes(indexes[~is_distant], owners):
+                table, job = self._find_job(owner := owners.item(group[0]))
+                is_read = np.isin(images, [] if job is None else _list_images(expander, owner))
+                points = convert_cells_to_vectors(rows.cells[group])
+                distances[group] = unread = measure_nearest_distances(points, corners[:, :, ~is_read])
+                if table is not None and job is not None:
+                    read = measure_nearest_distances(points, corners[:, :, is_read])
+                    fates[group] = _choose_fates(fates[group], read, unread, not table.row_counts[job])
+                    if ((unread > MAX_POINTING_ERROR_DEG) & (read <= unread)).any():
+                        patches.add(patch)
+        return patches
+
+
+def _choose_fates(fates: IntArray, read: FloatArray, unread: FloatArray, is_owner_empty: bool) -> IntArray:
+    """`read` and `unread` are the degrees to the nearest of the job's images that the owner has and lacks."""
+    is_match, is_near_unread = fates == Fate.REMEASURED, unread <= MAX_POINTING_ERROR_DEG
+    is_on_image = (read == 0) & ~is_match
+    conditions = {
+        Fate.DOUBTFUL_MATCH: is_match & is_near_unread,
+        Fate.REMEASURED: is_match,
+        Fate.UNREAD: unread < read,
+        Fate.EMPTY_OWNER: is_on_image & (is_owner_empty and np.count_nonzero(is_on_image) > MAX_STRAY_ROWS),
+        Fate.DOUBTFUL: is_near_unread,
+    }
+    return np.select(list(conditions.values()), list(conditions), Fate.DECLINED)
+
+
+def _list_images(expander: PlanExpander, patch: int) -> IntArray:
+    """Return the inputs of `patch`, each as `exposure_index * detector_count + detector`."""
+    plan = expander.plan
+    inputs = expander.expand_shard(plan.shards.find_shards(np.array([patch]), plan.patch_order).item())
+    job = inputs.patches.searchsorted(patch)
+    rows = inputs.images[inputs.offsets[job] : inputs.offsets[job + 1]]
+    return inputs.exposure_index[rows].astype(np.int64) * plan.camera.detector_count + inputs.detector[rows]
+
+
+def _group_indexes(indexes: IntArray, keys: IntArray) -> Iterator[IntArray]:
+    """Yield the runs of `indexes` with equal `keys`."""
+    starts = np.flatnonzero(np.diff(keys[indexes], prepend=-1))
+    return (indexes[start:stop] for start, stop in pairwise([*starts, len(indexes)]))
+
+
+def _concatenate_rows(parts: Iterable[JobRows]) -> JobRows:
+    return JobRows(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def _summarize_jobs(
+    tables: list[ShardTable], rows: JobRows, fates: IntArray, distances: FloatArray
+) -> Records:
+    parts = []
+    for table in tables:
+        part = np.zeros(len(table.patches), DROPPED_DTYPE)
+        part["patch"], part["row_count"], part["has_sample"] = (
+            table.patches,
+            table.row_counts,
+            table.has_sample,
+        )
+        part["dropped_count"] = table.dropped_counts
+        part["position_digest"], part["position_fault"] = table.position_digests, table.position_faults
+        parts.append(part[table.dropped_counts > 0])
+    jobs = np.concatenate(parts)
+    indexes = jobs["patch"].searchsorted(rows.job_patches)
+    jobs["counts"] = np.bincount(indexes * len(Fate) + fates, minlength=jobs["counts"].size).reshape(
+        -1, len(Fate)
+    )
+    is_open = fates >= Fate.DECLINED
+    slots = indexes[is_open], fates[is_open] - Fate.DECLINED
+    jobs["examples"][slots] = rows.cells[is_open]
+    np.maximum.at(jobs["distances"], slots, distances[is_open])
+    return jobs
+
+
+def _encode_kept_counts(table: ShardTable) -> bytes:
+    records = np.empty(len(table.patches), KEPT_DTYPE)
+    records["position_digest"], records["row_count"] = table.position_digests, table.row_counts
+    return records[table.row_counts > 0].tobytes()
+
+
+def _count_unchecked_patches(table: ShardTable) -> int:
+    border_counts = np.bincount(
+        table.patches.searchsorted(table.border_rows.job_patches), minlength=len(table.patches)
+    )
+    return int(np.count_nonzero(~table.has_sample & ~table.is_excluded | (border_counts == MAX_SAMPLED_ROWS)))

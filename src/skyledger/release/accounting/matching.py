@@ -1,0 +1,108 @@
+"""Matches rows by their `_healpix_29` cells. In this module, arrays of candidates are ascending."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from skyledger.formats.position_samples import (
+    MATCH_ORDER,
+    MATCH_RADIUS_ARCSEC,
+    convert_cells_to_vectors,
+    get_parent_cells,
+)
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, expand_ranges
+from skyledger.plan.healpix import NO_CELL
+from skyledger.plan.sphere import ARCSECOND, compute_lengths
+from skyledger.release.collection.partitions import find_neighbors
+
+# Machines may round one position into adjacent cells, which are 0.0004 arcseconds wide.
+COPY_RADIUS_ARCSEC = 0.002
+
+_MAX_CELL_CANDIDATES = 32  # A table of sources has one row of a star for each visit.
+_CHUNK_ROWS = 4096
+
+
+class JobRows(NamedTuple):
+    """Rows of several jobs, ascending by cell."""
+
+    cells: IntArray
+    job_patches: IntArray
+
+    def select_rows(self, rows: BoolArray | IntArray) -> "JobRows":
+        return JobRows(self.cells[rows], self.job_patches[rows])
+
+
+def find_copies(cells: IntArray, candidates: IntArray) -> BoolArray:
+    """Return whether each of the ascending `cells` equals a candidate that no earlier one has matched."""
+    indexes = candidates.searchsorted(cells) + np.arange(len(cells)) - cells.searchsorted(cells)
+    result: BoolArray = indexes < candidates.searchsorted(cells, "right")
+    return result
+
+
+def list_surrounding_cells(cells: IntArray) -> IntArray:
+    """Return nine cells of `MATCH_ORDER` for each of `cells`, which contain all its possible matches."""
+    parents = get_parent_cells(cells, MATCH_ORDER)[:, None]
+    neighbors = find_neighbors(parents[:, 0], MATCH_ORDER)
+    return np.hstack([parents, np.where(neighbors == NO_CELL, parents, neighbors)])
+
+
+def find_nearest(
+    cells: IntArray, candidates: IntArray, is_allowed: Callable[[IntArray, IntArray], BoolArray] | None = None
+) -> tuple[IntArray, FloatArray]:
+    """Return each cell's nearest candidate and its distance in arcseconds, or -1 and inf if none matches.
+
+    `is_allowed` takes indexes into `cells` and into `candidates`.
+    """
+    nearest, nearest_distances = np.full(len(cells), -1), np.full(len(cells), np.inf)
+    parents = get_parent_cells(candidates, MATCH_ORDER)
+    for first in range(0, len(cells) if len(candidates) else 0, _CHUNK_ROWS):
+        surrounding = list_surrounding_cells(cells[first : first + _CHUNK_ROWS])
+        starts, stops = (parents.searchsorted(surrounding.ravel(), side) for side in ("left", "right"))
+        ranges, others = expand_ranges(starts, np.minimum(stops - starts, _MAX_CELL_CANDIDATES))
+        rows = first + ranges // surrounding.shape[1]
+        offsets = convert_cells_to_vectors(cells[rows]) - convert_cells_to_vectors(candidates[others])
+        distances = compute_lengths(offsets) / ARCSECOND
+        pairs = np.flatnonzero(
+            (distances <= MATCH_RADIUS_ARCSEC) & (not is_allowed or is_allowed(rows, others))
+        )
+        pairs = pairs[np.lexsort((distances[pairs], rows[pairs]))]
+        pairs = pairs[np.diff(rows[pairs], prepend=-1) > 0]
+        nearest[rows[pairs]], nearest_distances[rows[pairs]] = others[pairs], distances[pairs]
+    return nearest, nearest_distances
+
+
+def find_duplicates(rows: JobRows, kept: JobRows, dropped: JobRows) -> IntArray:
+    """Return the cells of the kept `rows` that repeat an object of a patch with a lower number.
+
+    Two rows are different objects if either job also returned a better match for the other's row.
+    """
+    others, distances = find_nearest(
+        rows.cells, kept.cells, lambda row, other: kept.job_patches[other] < rows.job_patches[row]
+    )
+    is_paired = others >= 0
+    rows, partners = rows.select_rows(is_paired), kept.select_rows(others[is_paired])
+
+    def measure_better_matches(cells: IntArray, job_patches: IntArray) -> FloatArray:
+        _, result = find_nearest(
+            cells, dropped.cells, lambda row, other: dropped.job_patches[other] == job_patches[row]
+        )
+        return np.where(np.isin(cells, dropped.cells), 0, result)
+
+    better_distances = np.minimum(
+        measure_better_matches(rows.cells, partners.job_patches),
+        measure_better_matches(partners.cells, rows.job_patches),
+    )
+    return rows.cells[distances[is_paired] < better_distances]
+
+
+def find_omissions(rows: JobRows, dropped: JobRows, order: int) -> BoolArray:
+    """Return, for each of the dropped `rows`, whether the patch that contains it dropped that object too."""
+    owners, other_owners = (get_parent_cells(item.cells, order) for item in (rows, dropped))
+
+    def is_exchanged(row: IntArray, other: IntArray) -> BoolArray:
+        result: BoolArray = dropped.job_patches[other] == owners[row]
+        result &= other_owners[other] == rows.job_patches[row]
+        return result
+
+    return find_nearest(rows.cells, dropped.cells, is_exchanged)[0] >= 0

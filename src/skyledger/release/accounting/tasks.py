@@ -1,0 +1,100 @@
+"""Divides the accounting among the stores, and refuses a release that lacks rows which its jobs returned."""
+
+import asyncio
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from skyledger.plan.healpix import compute_cell_radius_deg
+from skyledger.plan.plan import Plan, decode_plan
+from skyledger.protocol.release import (
+    COMPARE_ROWS,
+    AcceptedBlock,
+    BuildRequest,
+    RowComparison,
+    RowComparisonRequest,
+)
+from skyledger.protocol.row_accounts import RowAccount
+from skyledger.release.accepted import BATCH_BYTES, group_by_holders, list_accepted_blocks
+from skyledger.release.accounting.model import MAX_POINTING_ERROR_DEG
+from skyledger.release.accounting.verdict import TableVerdict
+from skyledger.release.collection.model import list_table_names
+from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.store.client import BUILD_TIMEOUT_S, StoreClient
+from skyledger.store.concurrency import split_batches
+from skyledger.system.errors import ReleaseRefusedError
+
+MAX_TASK_SHARDS = 16
+MIN_NEARBY_SHARDS = 64  # A task may read this many shards, and all that its jobs' images can reach.
+
+_NEXT_STEP = (
+    "next step: correct that, or set policy.allow_distant_rows = true to publish without those rows; "
+    "then submit a successor with `skyledger submit --supersede`"
+)
+
+
+async def account_for_rows(
+    stores: StoreClient, request: BuildRequest, encoded_plan: bytes
+) -> dict[str, RowAccount]:
+    """Return the account of each table with positions of its own. Raises `ReleaseRefusedError`."""
+    spec = request.records.spec
+    if not (tables := list_table_names(spec.pipeline.catalog_stage)):
+        return {}
+    plan = await asyncio.to_thread(decode_plan, encoded_plan)
+    replies: list[list[RowComparison]] = []
+    await run_store_tasks(
+        stores,
+        COMPARE_ROWS,
+        await asyncio.to_thread(lambda: list(_build_tasks(request, plan, tables))),
+        lambda _, reply: replies.append(reply),
+        stale_sites=request.stale_sites,
+        timeout_s=BUILD_TIMEOUT_S,
+    )
+
+    def judge_tables() -> dict[str, RowAccount]:
+        verdicts = {
+            table: TableVerdict(table, [reply[index] for reply in replies], plan)
+            for index, table in enumerate(tables)
+        }
+        causes = [cause for verdict in verdicts.values() for cause in verdict.list_causes()]
+        if causes and not spec.policy.allow_distant_rows:
+            raise ReleaseRefusedError([*causes, _NEXT_STEP], is_permanent=True)
+        return {table: item.build_account() for table, item in verdicts.items() if item.has_positions}
+
+    return await asyncio.to_thread(judge_tables)
+
+
+def _build_tasks(
+    request: BuildRequest, plan: Plan, tables: tuple[str, ...]
+) -> Iterator[StoreTask[RowComparisonRequest]]:
+    graph = plan.graph
+    blocks = [item for item in list_accepted_blocks(request.records) if graph.is_shard(item.block)]
+    centers = np.array(graph.shard_centers)
+    radii = math.radians(compute_cell_radius_deg(0)) / 2.0**plan.shards.orders
+    reach_deg = plan.camera.detector_diameter_deg + 2 * compute_cell_radius_deg(plan.patch_order)
+    reach = math.radians(reach_deg + MAX_POINTING_ERROR_DEG)
+    # Consecutive shards are compact on the sky, so those of one task share most of their neighbours.
+    for group in group_by_holders(blocks):
+        for batch in split_batches(group, BATCH_BYTES, _get_block_weight):
+            shards = [item.block for item in batch]
+            separations = np.arccos((centers[shards] @ centers.T).clip(-1, 1))
+            gaps = (separations - radii[shards, None] - radii).min(axis=0)
+            nearby = np.union1d(
+                np.flatnonzero(gaps <= reach), gaps.argsort(kind="stable")[:MIN_NEARBY_SHARDS]
+            )
+            comparison = RowComparisonRequest(
+                plan=request.records.spec.plan,
+                patch_order=plan.patch_order,
+                tables=tables,
+                blocks=[blocks[shard] for shard in nearby],
+                cells=list(map(plan.shards.get_cell, nearby)),
+                compared_indexes=nearby.searchsorted(shards).tolist(),
+            )
+            yield StoreTask(
+                comparison, batch[len(batch) // 2], sum(item.seal.manifest.size for item in batch)
+            )
+
+
+def _get_block_weight(accepted: AcceptedBlock) -> int:
+    return max(accepted.seal.manifest.size, BATCH_BYTES // MAX_TASK_SHARDS)

@@ -1,0 +1,293 @@
+"""A row that a job returns is published once, or accounted for, or the release is refused (R24)."""
+
+import asyncio
+import json
+import re
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from skyledger.config.campaign import Policy
+from skyledger.formats.position_samples import decode_sample, encode_sample
+from skyledger.formats.rows_header import MAX_SAMPLED_ROWS
+from skyledger.plan.healpix import compute_cells, compute_positions
+from skyledger.plan.search import compute_separations
+from skyledger.release import layout
+from skyledger.release.accounting import reading, tasks
+from skyledger.release.accounting.descriptions import describe_row_accounts
+from skyledger.release.checksums import read_checksums
+from skyledger.release.publish import publish_release
+from skyledger.release.verify import verify_release
+from skyledger.system.errors import ReleaseRefusedError
+from tests.release import campaigns
+from tests.release.surveys import IMAGE_SIDE_DEG, ORDER, POINTINGS, SurveyCampaign, make_survey_plan
+
+ARCSECOND_DEG = 1 / 3600
+CENTRAL_PATCH = compute_cells(*POINTINGS[4], ORDER).item()
+# On the images, at least 14 arcseconds apart.
+STARS = np.stack(np.meshgrid(np.arange(149.9, 150.37, 0.005), np.arange(1.9, 2.4, 0.005)), -1).reshape(-1, 2)
+STARS += np.random.default_rng(0).uniform(0, 0.001, STARS.shape)
+
+for_both_tables = pytest.mark.parametrize("table", ["catalog", "sources"])
+
+
+@pytest.fixture(scope="module")
+def survey_plan(tmp_path_factory):
+    return make_survey_plan(tmp_path_factory.mktemp("plan"))
+
+
+def list_image_sources(errors_arcsec, pointings=POINTINGS, source_count=1000):
+    """Return a pipeline that copies its images' sources. `errors_arcsec` has (ra, dec) by exposure."""
+
+    def list_sources(exposure):
+        offsets = np.random.default_rng(exposure).uniform(-0.499, 0.499, (source_count, 2)) * IMAGE_SIDE_DEG
+        return pointings[exposure] + offsets + np.multiply(errors_arcsec.get(exposure, 0), ARCSECOND_DEG)
+
+    return lambda job: np.concatenate(list(map(list_sources, job.exposures)))
+
+
+def select_nearby(job, positions, radius_deg=0.1):
+    return positions[compute_separations(*positions.T, job.ra, job.dec) < radius_deg]
+
+
+def assert_counts_add_up(account):
+    names = ("matched", "excluded", "outside_survey", "unconfirmed", "lost", "unchecked")
+    assert sum(getattr(account, f"{name}_count") for name in names) == account.dropped_count > 0
+
+
+@for_both_tables
+def test_whole_images_are_published_once(survey_plan, table):
+    account = SurveyCampaign(survey_plan, list_image_sources({}, source_count=300), table).check_account()
+    assert (account.row_count, account.matched_count) == (300 * len(POINTINGS), account.dropped_count)
+    assert (account.duplicate_count, account.omitted_count, account.border_example) == (0, 0, None)
+
+
+@for_both_tables
+@pytest.mark.parametrize("error_arcsec", [(0, 90), (0, -150), (500, 0)], ids=["two rows", "edge", "large"])
+def test_pointing_error_is_refused(survey_plan, table, error_arcsec):
+    campaign = SurveyCampaign(survey_plan, list_image_sources(dict.fromkeys(range(9), error_arcsec)), table)
+    with pytest.raises(ReleaseRefusedError, match=r"\(patch \d+.*input_margin_arcsec") as refusal:
+        asyncio.run(publish_release(campaign))
+    assert (refusal.value.is_permanent, campaign.release) == (True, None)
+
+
+def test_margin_above_the_pointing_error_publishes_every_row(tmp_path):
+    pipeline = list_image_sources(dict.fromkeys(range(9), (90, 0)), source_count=300)
+    account = SurveyCampaign(make_survey_plan(tmp_path, margin_arcsec=100), pipeline).check_account()
+    assert account.row_count == 300 * len(POINTINGS)
+
+
+@pytest.mark.parametrize("has_overlap_only", [False, True])
+def test_one_wrong_pointing_among_overlapping_images_is_refused(survey_plan, has_overlap_only):
+    list_sources = list_image_sources({3: (90, 0)})
+    radius_deg = 0.1 if has_overlap_only else 1
+    campaign = SurveyCampaign(survey_plan, lambda job: select_nearby(job, list_sources(job), radius_deg))
+    with pytest.raises(ReleaseRefusedError, match="input_margin_arcsec"):
+        campaign.check_account()
+
+
+def test_pointing_error_of_a_single_image_is_no_list_of_targets(tmp_path):
+    plan = make_survey_plan(tmp_path, POINTINGS[:1])
+    with pytest.raises(ReleaseRefusedError, match="input_margin_arcsec"):
+        SurveyCampaign(plan, list_image_sources({0: (0, -150)})).check_account()
+
+
+def test_allowed_loss_is_counted_in_a_verified_export(survey_plan, tmp_path):
+    def list_positions(job):
+        return [(job.ra, job.dec), *[(0, 0)] * 3 * (job.patch == CENTRAL_PATCH)]
+
+    campaign = SurveyCampaign(survey_plan, list_positions)
+    with pytest.raises(ReleaseRefusedError, match=rf"patch {CENTRAL_PATCH}\).* ra = 0.0, dec = 0.0"):
+        campaign.check_account()
+    campaign.spec = replace(campaign.spec, policy=Policy(allow_distant_rows=True).build_spec())
+    directory = campaign.publish_and_export(tmp_path / "release")
+    accounts = verify_release(directory).summary.row_accounts
+    assert (accounts["sources"].lost_count, accounts["catalog"].dropped_count) == (3, 0)
+    assert re.fullmatch(r"sources: .* 3 LOST.*", "".join(describe_row_accounts(accounts)))
+
+    summary = json.loads((directory / layout.SUMMARY_PATH).read_text())
+    summary["row_accounts"]["sources"]["lost_count"] = 0
+    (directory / layout.SUMMARY_PATH).write_bytes(contents := layout.encode_json(summary))
+    checksums = read_checksums(directory) | {layout.SUMMARY_PATH: campaigns._hash_bytes(contents)}
+    (directory / layout.CHECKSUMS_PATH).write_bytes(layout.encode_checksums(checksums.items()))
+    assert "row_accounts" in verify_release(directory).problems[0]
+
+
+@for_both_tables
+@pytest.mark.parametrize(
+    ("convert_position", "row_count", "cause"),
+    [
+        (lambda ra, dec: (0, 0), 1, "WCS"),
+        (lambda ra, dec: (ra + 0.1, dec), 9, "WCS"),
+        (lambda ra, dec: (ra / 15, dec), 1, "ra is in hours"),
+        (lambda ra, dec: np.radians((ra, dec)), 1, "in radians"),
+    ],
+)
+def test_patch_with_wrong_positions_is_refused(survey_plan, table, convert_position, row_count, cause):
+    def list_positions(job):
+        center = job.ra, job.dec
+        return [convert_position(*center) if job.patch == CENTRAL_PATCH else center] * row_count
+
+    with pytest.raises(
+        ReleaseRefusedError, match=rf"every row of 1 job\(s\) \(patch {CENTRAL_PATCH}\).*{cause}"
+    ):
+        SurveyCampaign(survey_plan, list_positions, table).check_account()
+
+
+def test_patch_without_the_rows_that_its_neighbors_find_is_refused_unless_excluded(survey_plan):
+    def list_positions(job):
+        return [] if job.patch == CENTRAL_PATCH else measure_stars(job)
+
+    with pytest.raises(ReleaseRefusedError, match=rf"in patch {CENTRAL_PATCH}; .* has no row at all"):
+        SurveyCampaign(survey_plan, list_positions).check_account()
+    account = SurveyCampaign(survey_plan, list_positions, excluded_patches=[CENTRAL_PATCH]).check_account()
+    assert account.excluded_count > 100
+
+
+def measure_stars(job, sigma_arcsec=0.1, detected_fraction=1.0):
+    """Each job measures its own positions, and detects its own subset."""
+    generator, stars = np.random.default_rng(job.patch), select_nearby(job, STARS)
+    stars = stars + generator.normal(0, sigma_arcsec * ARCSECOND_DEG, stars.shape)
+    return stars[generator.random(len(stars)) < detected_fraction]
+
+
+@for_both_tables
+@pytest.mark.parametrize("shards_per_task", [1, 16])
+def test_border_objects_in_two_patches_or_none_are_counted(survey_plan, table, shards_per_task, monkeypatch):
+    monkeypatch.setattr(tasks, "MAX_TASK_SHARDS", shards_per_task)
+    kept_positions = []
+
+    def list_positions(job):
+        positions = measure_stars(job, 0.15)
+        kept_positions.extend(positions[compute_cells(*positions.T, ORDER) == job.patch])
+        return positions
+
+    account = SurveyCampaign(survey_plan, list_positions, table).check_account()
+    stars = np.unique(np.floor((np.array(kept_positions) - STARS.min(axis=0)) / 0.005 + 0.4), axis=0)
+    assert account.duplicate_count == len(kept_positions) - len(stars) > 0
+    assert account.omitted_count == len(STARS) - len(stars) > 0
+    assert_counts_add_up(account)
+    assert f"{account.duplicate_count} rows duplicate" in " ".join(describe_row_accounts({table: account}))
+
+
+def test_close_pair_that_both_jobs_resolve_is_no_duplicate(survey_plan):
+    offsets = np.array([0.0005, -0.0005])  # A fifth of an arcsecond to each side of the border.
+    pair = np.transpose(compute_positions([CENTRAL_PATCH] * 2, ORDER, offsets, 0.5))
+    assert len(set(compute_cells(*pair.T, ORDER))) == 2
+    campaign = SurveyCampaign(survey_plan, lambda job: select_nearby(job, pair) + job.patch % 7 * 1e-6)
+    account = campaign.check_account()
+    assert (account.row_count, account.duplicate_count, account.omitted_count) == (2, 0, 0)
+
+
+@pytest.mark.parametrize("sigma_arcsec", [0, 0.1])
+def test_faint_sources_that_only_a_neighbor_detects_are_counted(survey_plan, sigma_arcsec):
+    account = SurveyCampaign(survey_plan, lambda job: measure_stars(job, sigma_arcsec, 0.9)).check_account()
+    assert account.unconfirmed_count == pytest.approx(account.dropped_count / 10, rel=0.2)
+    assert_counts_add_up(account)
+
+
+def test_reference_stars_around_each_patch_may_lie_outside_the_survey(survey_plan):
+    grid = np.stack(np.meshgrid(np.arange(149.5, 151, 0.02), np.arange(1.5, 3, 0.02)), -1).reshape(-1, 2)
+    account = SurveyCampaign(survey_plan, lambda job: select_nearby(job, grid)).check_account()
+    assert account.row_count == np.isin(compute_cells(*grid.T, ORDER), survey_plan.patches).sum()
+    assert account.outside_survey_count == account.dropped_count - account.matched_count > 0
+
+
+@for_both_tables
+@pytest.mark.parametrize("nearby_shard_count", [1, 64])
+def test_list_of_targets_may_leave_the_survey(tmp_path, table, nearby_shard_count, monkeypatch):
+    monkeypatch.setattr(tasks, "MIN_NEARBY_SHARDS", nearby_shard_count)
+    targets = [(150, 2), (160, 2), (150.25, 2), (20, -50)]
+    plan = make_survey_plan(tmp_path, targets[:2])
+    account = SurveyCampaign(plan, lambda _: targets, table).check_account()
+    assert (account.row_count, account.outside_survey_count) == (2, 2 * len(plan.patches))
+    assert_counts_add_up(account)
+
+
+def test_list_of_targets_wholly_outside_the_survey_is_refused(survey_plan):
+    with pytest.raises(ReleaseRefusedError, match=r"table 'sources' lacks every row.*not ICRS"):
+        SurveyCampaign(survey_plan, lambda _: [(247, -39)]).check_account()
+
+
+def test_one_faint_source_in_an_otherwise_empty_table_is_not_lost(survey_plan):
+    position = compute_positions(CENTRAL_PATCH, ORDER, 1.01, 0.5)
+    campaign = SurveyCampaign(survey_plan, lambda job: [position] * (job.patch == CENTRAL_PATCH))
+    assert campaign.check_account().unconfirmed_count == 1
+
+
+def test_large_leaves_and_samples_are_compared_in_part(survey_plan, monkeypatch):
+    monkeypatch.setattr(reading, "MAX_WHOLE_LEAF_BYTES", 0)
+    account = SurveyCampaign(survey_plan, list_image_sources({}, source_count=3000)).check_account()
+    assert account.unchecked_count == account.dropped_count - account.matched_count > 0
+
+
+def test_sample_has_each_other_patch_and_the_nearest_rows():
+    offsets = np.linspace(1.0001, 1.9, 3 * MAX_SAMPLED_ROWS)
+    near = compute_cells(*compute_positions(CENTRAL_PATCH, ORDER, offsets, 0.5), 29)
+    distant = compute_cells([0, 200], [0, -40], 29)
+    sample = decode_sample(encode_sample(np.append(near, distant), CENTRAL_PATCH, ORDER))
+    assert len(sample) == MAX_SAMPLED_ROWS
+    assert np.isin([*near[: MAX_SAMPLED_ROWS - 3], *distant], sample).all()
+
+
+# Read as radians, the last is the second. Read as hours, the third is the first.
+FIELDS = [(345.0, 20.0), (10.0, -10.0), (23.0, 20.0), (0.17, -0.17)]
+
+
+@pytest.fixture(scope="module")
+def field_plan(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(campaigns, "POINTINGS", FIELDS)
+        return campaigns.make_plan(tmp_path_factory.mktemp("plan"), tables=("sources",))
+
+
+@pytest.mark.parametrize(
+    ("targets", "cause"),
+    [
+        (np.radians([FIELDS[0]] * 9 + [FIELDS[1]]), "radians"),
+        (np.radians([FIELDS[0], FIELDS[1], (340, 40), (345, -50), (350, 60)]), "radians"),
+        ([FIELDS[2], (4, -40), (14, 40), (20, -50)], "hours"),
+    ],
+)
+def test_target_list_in_another_unit_is_refused_although_a_row_is_kept(field_plan, targets, cause):
+    with pytest.raises(ReleaseRefusedError, match=rf"table 'sources' lacks .* in {cause}"):
+        SurveyCampaign(field_plan, lambda _: targets).check_account()
+
+
+@pytest.mark.parametrize(
+    "targets", [[FIELDS[2]] * 3, [FIELDS[3], (6, 1)], [FIELDS[2], (4, -40), (200, 40), (250, -50)]]
+)
+def test_target_list_is_published_if_half_is_kept_or_no_other_unit_is_possible(field_plan, targets):
+    assert SurveyCampaign(field_plan, lambda _: targets).check_account().row_count
+
+
+@for_both_tables
+@pytest.mark.parametrize("versions", [(3, 4), (3, 5), (4, 4), (4, 5), (5, 4)])
+def test_target_list_is_published_across_an_upgrade(field_plan, table, versions):
+    campaign = SurveyCampaign(
+        field_plan,
+        lambda _: [FIELDS[2]] * 3,
+        table,
+        get_rows_version=lambda job: versions[int(abs(job.ra - 23) > 8)],
+    )
+    account = campaign.check_account()
+    assert (account.row_count, account.unchecked_patch_count > 0) == (3, True)
+
+
+@pytest.mark.parametrize("version", [4, 5])
+def test_radians_are_refused_across_an_upgrade(field_plan, version):
+    campaign = SurveyCampaign(
+        field_plan,
+        lambda job: [np.radians((job.ra, job.dec)) if job.ra > 300 else (job.ra, job.dec)],
+        get_rows_version=lambda job: version if job.ra > 300 else 3,
+    )
+    with pytest.raises(ReleaseRefusedError, match="in radians"):
+        campaign.check_account()
+
+
+def test_whole_images_of_an_earlier_build_are_published_as_unchecked(survey_plan):
+    pipeline = list_image_sources({}, source_count=100)
+    account = SurveyCampaign(survey_plan, pipeline, get_rows_version=lambda _: 4).check_account()
+    assert account.unchecked_count == account.dropped_count > 0
+    assert account.unchecked_patch_count == len(survey_plan.patches)
