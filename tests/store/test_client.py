@@ -143,8 +143,8 @@ async def test_roles_write_only_their_kinds_at_their_site():
     worker, operator = cluster.connect_client(), cluster.connect_client(role=Role.OPERATOR)
     pack, document = make_file(10), (describe_document("dr1", b"plan"), b"plan")
     await operator.put_files([document])
+    await worker.put_files([(describe_document("dr1", b"record"), b"record")])
     for client, item in [
-        (worker, document),
         (worker, make_file(10, kind=FileKind.MANIFEST)),
         (operator, pack),
     ]:
