@@ -159,9 +159,10 @@ def _argsort_stably(values: NDArray[np.int64]) -> NDArray[np.int64]:
     return np.sort(keys << index_bits | np.arange(len(keys))) & ((1 << index_bits) - 1)
 
 
-def choose_encodings(schema: pa.Schema) -> dict[str, str]:
-    floats = (field.name for field in schema if pa.types.is_floating(field.type))
-    return dict.fromkeys(ADDED_COLUMNS, "DELTA_BINARY_PACKED") | dict.fromkeys(floats, "BYTE_STREAM_SPLIT")
+def has_earlier_encoding(leaf: Buffer) -> bool:
+    """Before version 5, leaves had encodings that some readers lack (journal/parquet-encodings.md)."""
+    chunks = pq.read_metadata(pa.BufferReader(leaf)).row_group(0)
+    return any("DELTA_BINARY_PACKED" in chunks.column(index).encodings for index in range(len(ADDED_COLUMNS)))
 
 
 def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
@@ -170,7 +171,6 @@ def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
         sink,
         table.schema,
         use_dictionary=False,
-        column_encoding=choose_encodings(table.schema),
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=[INDEX_COLUMN],
         store_schema=False,

@@ -60,6 +60,7 @@ class LeafIndex(Message, frozen=True):
 
     leaves: bytes  # Records of `release.collection.model.LEAF_DTYPE`.
     schemas: list[SchemaSample]
+    has_earlier_encoding: bool = False
 
 
 class RowComparisonRequest(Message, frozen=True):

@@ -156,7 +156,7 @@ async def _build_catalog_documents(
                     parts = [index[name] for index in indexes]
                     samples = [sample for part in parts for sample in part.schemas]
                     schema, is_converted = choose_schema(name, samples)
-                    if is_converted:
+                    if is_converted or any(part.has_earlier_encoding for part in parts):
                         converted_tables.append(name)
                     schema_path, leaves_path = format_index_paths(name)
                     documents[schema_path] = hats.encode_schema(schema)
@@ -176,6 +176,7 @@ async def _build_catalog_documents(
             },
             has_uniform_statistics=True,
             has_empty_margins=True,
+            has_plain_encoding=True,
         )
         return documents | {SETTINGS_PATH: layout.encode_json(settings)}
 

@@ -6,14 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skyledger.formats.catalog import format_column, read_leaf_schema
-from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.catalog import format_column, has_earlier_encoding, read_leaf_schema
+from skyledger.formats.columns import convert_to_numpy, get_null_mask
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.rows_header import Records
 from skyledger.formats.table_leaves import rename_object_positions
 from skyledger.formats.table_summaries import read_large_integer_columns
 from skyledger.net.rpc import Method, ReplyT
-from skyledger.plan.arrays import IntArray
+from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.release import INDEX_LEAVES, AcceptedBlock, LeafIndex, SchemaSample
 from skyledger.release.accepted import BATCH_BYTES, group_by_holders, read_manifests
@@ -21,6 +21,7 @@ from skyledger.release.collection.model import LEAF_DTYPE
 from skyledger.release.fanout import StoreTask, run_store_tasks
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
+from skyledger.system.disk import Buffer
 
 INDEX_TIMEOUT_S = 120.0
 MAX_TASK_BLOCKS = 48  # Balances the connections that the operator opens against those that each store opens.
@@ -71,6 +72,7 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
     records: dict[str, list[bytes]] = {}
     samples: dict[str, dict[int, _SampleLeaf]] = {}  # By table and schema id.
     large_columns: dict[str, dict[str | None, int]] = {}  # By table. See `_read_schemas`.
+    earlier_leaves: dict[str, _SampleLeaf] = {}  # For each table, one whose rows precede version 5.
 
     def add_manifests(manifests: list[bytes]) -> None:
         for accepted, contents in sorted(zip(blocks, manifests, strict=True)):
@@ -89,9 +91,11 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
                 known = samples.setdefault(table, {})
                 for schema_id, leaf in zip(*np.unique(schema_ids[jobs], return_index=True), strict=True):
                     if schema_id not in known:
-                        pack_range = manifest.read_locations([table]).get_range(table, jobs[leaf])
-                        known[schema_id] = _SampleLeaf(
-                            int(leaves["patch"][leaf]), pack_range, accepted.holders
+                        known[schema_id] = _locate_leaf(accepted, manifest, table, jobs[leaf], leaves[leaf])
+                if table not in earlier_leaves:
+                    for leaf in np.flatnonzero(_find_earlier_rows(manifest, table)[jobs])[:1]:
+                        earlier_leaves[table] = _locate_leaf(
+                            accepted, manifest, table, jobs[leaf], leaves[leaf]
                         )
 
     await asyncio.to_thread(add_manifests, await read_manifests(stores, blocks))
@@ -99,9 +103,28 @@ async def index_leaves(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> 
         table: LeafIndex(
             b"".join(records[table]),
             await _read_schemas(stores, samples[table].values(), large_columns[table]),
+            table in earlier_leaves and has_earlier_encoding(await _read_leaf(stores, earlier_leaves[table])),
         )
         for table in records
     }
+
+
+def _find_earlier_rows(manifest: Manifest, table: str) -> BoolArray:
+    """Only rows before version 5 lack a sample of positions. Their schema ids may equal later ones."""
+    if (name := f"{table}_position_sample") not in manifest.file.schema.names:
+        return np.ones(manifest.job_count, np.bool_)
+    return get_null_mask(manifest.read_columns([name])[0])
+
+
+def _locate_leaf(
+    accepted: AcceptedBlock, manifest: Manifest, table: str, job: int, record: np.void
+) -> _SampleLeaf:
+    pack_range = manifest.read_locations([table]).get_range(table, job)
+    return _SampleLeaf(int(record["patch"]), pack_range, accepted.holders)
+
+
+async def _read_leaf(stores: StoreClient, leaf: _SampleLeaf) -> Buffer:
+    return (await stores.read_ranges([leaf.pack_range], leaf.holders))[0]
 
 
 def list_leaves(manifest: Manifest, table: str) -> tuple[Records, IntArray]:
@@ -135,8 +158,8 @@ async def _read_schemas(
     """
     samples: dict[tuple[str, ...], SchemaSample] = {}  # Distinct ids may share a Parquet schema.
     known_columns: set[tuple[str, str]] = set()
-    for patch, pack_range, holders in sorted(leaves):
-        schema = read_leaf_schema((await stores.read_ranges([pack_range], holders))[0])
+    for leaf in sorted(leaves):
+        schema = read_leaf_schema(await _read_leaf(stores, leaf))
         columns = tuple(map(format_column, schema))
         id_column = schema.names[1]  # It tells dependent leaves from independent ones.
         renamed_columns = {(id_column, format_column(field)) for field in rename_object_positions(schema)}
@@ -145,7 +168,7 @@ async def _read_schemas(
             schema = schema.with_metadata(
                 {name: str(item) for name, item in patches.items() if item is not None}
             )
-            samples.setdefault(columns, SchemaSample(schema.serialize().to_pybytes(), patch))
+            samples.setdefault(columns, SchemaSample(schema.serialize().to_pybytes(), leaf.patch))
             known_columns.update(renamed_columns)
     return list(samples.values())
 

@@ -1,0 +1,44 @@
+"""Every Parquet file of a new release has only encodings that Spark and fastparquet decode correctly."""
+
+import dataclasses
+import functools
+import types
+
+import pyarrow.parquet as pq
+import pytest
+
+from skyledger.formats import catalog
+from skyledger.release.verify import verify_release
+from tests.release.campaigns import TableCampaign
+
+PORTABLE_ENCODINGS = {"PLAIN", "RLE", "RLE_DICTIONARY"}
+
+
+def list_encodings(path):
+    footer = pq.read_metadata(path)
+    groups = map(footer.row_group, range(footer.num_row_groups))
+    return {
+        name
+        for group in groups
+        for index in range(group.num_columns)
+        for name in group.column(index).encodings
+    }
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_earlier_leaves", [False, True])
+def test_release_has_only_portable_encodings(table_campaign, tmp_path, monkeypatch, has_earlier_leaves):
+    plan = dataclasses.replace(table_campaign.plan, catalog_partition_mib=0)
+    with monkeypatch.context() as patches:
+        if has_earlier_leaves:
+            encodings = {"patch": "DELTA_BINARY_PACKED", "ra": "BYTE_STREAM_SPLIT"}
+            writer = functools.partial(pq.ParquetWriter, column_encoding=encodings)
+            patches.setattr(catalog, "pq", types.SimpleNamespace(**vars(pq) | {"ParquetWriter": writer}))
+        campaign = TableCampaign(plan)
+    directory = campaign.publish_and_export(tmp_path / "release")
+    paths = [*directory.rglob("*.parquet"), *directory.rglob("_metadata")]
+    top_directories = {path.relative_to(directory).parts[0] for path in paths}
+    assert top_directories >= {"catalog", "tables", "margins", "index", "provenance"}
+    assert set().union(*map(list_encodings, paths)) <= PORTABLE_ENCODINGS
+    assert (directory / "leaves/catalog").exists() == has_earlier_leaves
+    assert verify_release(directory).problems == []
