@@ -85,8 +85,7 @@ class Deployment:
         }
 
     def copy_configuration(self, directory, storage):
-        """Return a deployment with the same certificates, and other ports."""
-        shutil.copytree(self.directory / "certificates", directory / "certificates")
+        """Return a deployment with other ports, and no certificates."""
         cluster = change_ports(self.cluster, self._stack)
         cluster.sites["lyra"] = replace(cluster.sites["lyra"], storage=storage)
         return Deployment(directory, cluster, self._run_command, self._stack)
@@ -174,6 +173,7 @@ def test_rehearsal_touches_nothing_of_the_cluster_and_is_refused_by_it(deploymen
     (tmp_path / "other").mkdir()
     url = storage_url if storage_url.startswith("s3") else f"file://{tmp_path}/other"
     rehearsal = deployment.copy_configuration(tmp_path / "rehearsal", url)
+    rehearsal.run("cluster", "init")
     rehearsal.run_on_hosts(HOSTS, "restore", tmp_path / "backup", "--new-identity")
     rehearsal.start_hosts(HOSTS)
     rehearsal.publish_campaign("dr2")
