@@ -27,7 +27,7 @@ sparse catalog most patches then lose *all* their rows.
 | Warn while no row has been kept | The first idea. But radians near ra = dec = 0 stay inside their patch, so one patch of a wide survey would end the warning |
 | Warn when fewer than 1 row in 10,000 is kept, after 32 emptied patches | Chosen. A 0.22 degree detector overlaps about 1,000 patches at the largest order, 13 |
 
-The ratio is an estimate, so it only warns. A catalog with no kept row is refused, as is [one that has lost most rows](bug-mostly-empty-release.md).
+The ratio is an estimate, so it only warns. A catalog with no kept row is refused. Publication later judged [counts](bug-mostly-empty-release.md), and now [matches positions](row-accounting.md).
 
 ## What an exclusion did
 

@@ -168,7 +168,9 @@ def test_border_objects_in_two_patches_or_none_are_counted(survey_plan, table, s
     assert account.duplicate_count == len(kept_positions) - len(stars) > 0
     assert account.omitted_count == len(STARS) - len(stars) > 0
     assert_counts_add_up(account)
-    assert f"{account.duplicate_count} rows duplicate" in " ".join(describe_row_accounts({table: account}))
+    assert f"{account.duplicate_count} rows are probable duplicates" in " ".join(
+        describe_row_accounts({table: account})
+    )
 
 
 def test_close_pair_that_both_jobs_resolve_is_no_duplicate(survey_plan):

@@ -109,12 +109,17 @@ class _TableComparison:
         def parse_manifests() -> None:
             for shard in set(shards) - self._tables.keys():
                 manifest, holders = Manifest(self._manifests[shard]), self._request.blocks[shard].holders
-                self._tables[shard] = ShardTable(manifest, self._table, self._order, holders)
+                table = self._tables[shard] = ShardTable(manifest, self._table, self._order, holders)
+                if shard not in self._request.compared_indexes:  # Saves most of a neighbour's memory.
+                    table.dropped_rows = self._select_border_rows(table.dropped_rows)
 
         await asyncio.to_thread(parse_manifests)
 
+    def _select_border_rows(self, rows: JobRows) -> JobRows:
+        return rows.select_rows(is_beside_border(rows.cells, self._order))
+
     def _list_needed_shards(self, border: JobRows, dropped: JobRows) -> list[int]:
-        cells = np.append(border.cells, dropped.cells[is_beside_border(dropped.cells, self._order)])
+        cells = np.append(border.cells, self._select_border_rows(dropped).cells)
         adjacent = list_surrounding_cells(cells).ravel() >> 2 * (MATCH_ORDER - self._order)
         patches = sort_unique(np.append(adjacent, get_parent_cells(dropped.cells, self._order)))
         shards = self._shards.find_shards(patches, self._order)
@@ -124,8 +129,7 @@ class _TableComparison:
         """Return the kept and the dropped rows beside any patch's border."""
         kept = _concatenate_rows(table.border_rows for table in self._tables.values())
         dropped = _concatenate_rows(
-            table.dropped_rows.select_rows(is_beside_border(table.dropped_rows.cells, self._order))
-            for table in self._tables.values()
+            self._select_border_rows(table.dropped_rows) for table in self._tables.values()
         )
         return kept.select_rows(kept.cells.argsort()), dropped.select_rows(dropped.cells.argsort())
 

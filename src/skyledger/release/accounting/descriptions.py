@@ -27,10 +27,10 @@ def _describe_account(account: RowAccount) -> Iterator[str]:
     if account.border_example:
         ra, dec = account.border_example
         yield (
-            f"on patch borders, {account.duplicate_count:,} rows duplicate a row of another patch within "
-            f"{MATCH_RADIUS_ARCSEC:g} arcsecond, and {account.omitted_count:,} objects are in neither patch, "
-            f"because two jobs measured different positions, as at ra = {ra}, dec = {dec}. Positions from a "
-            "pixel grid that all patches share avoid both"
+            f"on patch borders, {account.duplicate_count:,} rows are probable duplicates, within "
+            f"{MATCH_RADIUS_ARCSEC:g} arcsecond of another patch's row, and {account.omitted_count:,} "
+            f"objects are in neither patch; for example at ra = {ra}, dec = {dec}. Jobs that measure on one "
+            "shared pixel grid agree on an object's patch"
         )
     if account.unchecked_patch_count:
         yield f"{account.unchecked_patch_count:,} patches are not fully checked for objects published twice"
