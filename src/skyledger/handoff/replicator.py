@@ -29,6 +29,7 @@ MAX_READ_ATTEMPTS = 2
 MAX_CONCURRENT_COPIES = 32
 MAX_CONCURRENT_REREADS = 4
 MAX_ABSENT_FILES = 100_000
+_PRESENT_RESULTS = (Availability.HELD, Availability.DEGRADED)
 
 
 class Replicator:
@@ -136,7 +137,7 @@ class Replicator:
             results[index] = outcome
             self._inventory.count_if_revoked(files[index])
         if unread_files:  # A file may have been fetched since its read failed.
-            held_files = (file for index, file in enumerate(files) if results[index] == Availability.HELD)
+            held_files = (file for index, file in enumerate(files) if results[index] in _PRESENT_RESULTS)
             unread_files = await self._reread_files([file for file in held_files if file in unread_files])
         return [
             Availability.UNREACHABLE if file in unread_files else result

@@ -133,6 +133,12 @@ class ConfirmRequest(Message, frozen=True):
 
     documents: list[FileRef]
     seals: list[Seal]
+    # While a store is down, one whole copy is HELD if the file is otherwise within the fault budget (R10).
+    allows_down_stores: bool = False
+
+    def list_files(self) -> list[FileRef]:
+        """Return the file that each result of the reply describes."""
+        return [*self.documents, *(seal.manifest for seal in self.seals)]
 
 
 _REGISTRY = (Role.REGISTRY,)

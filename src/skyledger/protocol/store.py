@@ -90,7 +90,7 @@ PUT_PIECES = Method(
     "store.put",
     list[Piece],
     list[FileState],
-    (Role.WORKER, Role.STORE, Role.OPERATOR),
+    _ALL_ROLES,
     traffic_class=TrafficClass.UPLOAD,
 )
 REPAIR_PIECES = Method(

@@ -6,7 +6,7 @@ from typing import Annotated
 from skyledger.ledger.view import LedgerSummary
 from skyledger.protocol.codec import Codec
 from skyledger.protocol.control import SitePause
-from skyledger.protocol.files import Message, Seal
+from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.ledger import LedgerDelta, Move, Receipt
 from skyledger.protocol.work import Completion, Failure
 from skyledger.registry.migrations import migrate_version_1_entry
@@ -133,6 +133,18 @@ class LedgerDeltaPart(Message, frozen=True, tag="ledger_part"):
     data: bytes
 
 
+class DocumentPart(Message, frozen=True, tag="document_part"):
+    """A slice of a release's document, for which too few of the site's stores are working."""
+
+    file: FileRef
+    offset: int  # The slice is ignored unless the log has exactly the preceding bytes.
+    data: bytes
+
+
+class DocumentsDropped(Message, frozen=True, tag="documents_dropped"):
+    files: list[FileRef]
+
+
 Entry = (
     Completion
     | Failure
@@ -156,6 +168,8 @@ Entry = (
     | StorageBound
     | GenerationWritten
     | TrafficRecorded
+    | DocumentPart
+    | DocumentsDropped
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
 

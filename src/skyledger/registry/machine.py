@@ -7,6 +7,7 @@ from typing import Annotated
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.codec import Codec, read_version
 from skyledger.protocol.control import SitePause
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.storage import LedgerPosition
 from skyledger.protocol.work import Completion, CompletionResult, Failure
@@ -39,6 +40,7 @@ class _Snapshot(StoredArray):
 
     delta_parts: Annotated[list[bytes], AddedIn(4)] = []
     history_tokens: Annotated[list[int], AddedIn(5)] = []
+    kept_documents: Annotated[list[entries.DocumentPart], AddedIn(5)] = []
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -61,6 +63,7 @@ class RegistryMachine:
         self.store_count = 0  # Of the latest `StoresAdmitted`.
         self.store_incarnations: dict[str, int] = {}  # Of the replaced stores.
         self.traffic: dict[str, entries.StoreTraffic] = {}  # By store.
+        self.kept_documents: dict[FileRef, bytes] = {}  # A prefix of each, until its last `DocumentPart`.
         self._delta_parts: list[bytes] = []  # Of an incomplete `LedgerDelta`.
         self._history_tokens = deque[int](maxlen=MAX_HISTORY_TOKENS)  # Of the deltas, newest first.
         self.observers: list[Callable[[Entry], None]] = []
@@ -141,6 +144,13 @@ class RegistryMachine:
                 self.storage_generation = generation
             case entries.TrafficRecorded(stores):
                 self.traffic.update(stores)
+            case entries.DocumentPart(file, offset, part) if offset == len(
+                self.kept_documents.get(file, b"")
+            ):
+                self.kept_documents[file] = self.kept_documents.get(file, b"") + part
+            case entries.DocumentsDropped(files):
+                for file in files:
+                    self.kept_documents.pop(file, None)
             case entries.ViewFrozen():
                 self.campaigns[entry.campaign].state.frozen_view = entry
             case entries.ViewUnfrozen(campaign):
@@ -176,6 +186,9 @@ class RegistryMachine:
             no_quorum_seconds=self.no_quorum_seconds,
             delta_parts=self._delta_parts,
             history_tokens=list(self._history_tokens),
+            kept_documents=[
+                entries.DocumentPart(file, 0, data) for file, data in self.kept_documents.items()
+            ],
         )
         return _SNAPSHOT_CODEC.encode(snapshot, self.cluster_version)
 
@@ -200,6 +213,7 @@ class RegistryMachine:
         self.store_count = state.store_count
         self.store_incarnations = state.store_incarnations
         self._delta_parts = state.delta_parts
+        self.kept_documents = {part.file: part.data for part in state.kept_documents}
         self._history_tokens = deque(state.history_tokens, MAX_HISTORY_TOKENS)
 
     def _assemble_delta(self, part: entries.LedgerDeltaPart) -> Entry | None:

@@ -118,11 +118,13 @@ class StoreClient:
     async def maintain_connections(self) -> None:
         await maintain_connections(self._peers)
 
-    async def put_files(self, files: Sequence[tuple[FileRef, Buffer]]) -> None:
+    async def put_files(
+        self, files: Sequence[tuple[FileRef, Buffer]], min_copy_count: int | None = None
+    ) -> None:
         """Return once every file is durable at this site: on its storage, or on `pack_copies` stores (R16).
 
-        Raises UNAVAILABLE if too few stores took a file, or else REVOKED if one is refused under R8.
-        The other files are stored in both cases.
+        Raises UNAVAILABLE if fewer stores took a file than that, or than `min_copy_count`, or else REVOKED
+        if one is refused under R8. The other files are stored in both cases.
         """
         views = [(file, memoryview(contents).cast("B")) for file, contents in files]
         for file, view in views:
@@ -131,12 +133,13 @@ class StoreClient:
         if self._direct and views:
             await self._direct.put_files(views)
         else:
-            await self._upload_copies([Upload(file, partial(_slice_view, view)) for file, view in views])
+            uploads = [Upload(file, partial(_slice_view, view)) for file, view in views]
+            await self._upload_copies(uploads, min_copy_count or self._copy_count)
 
-    async def _upload_copies(self, uploads: list[Upload]) -> None:
+    async def _upload_copies(self, uploads: list[Upload], min_copy_count: int) -> None:
         await write_copies(self._peers, uploads, self._copy_count)
         for upload in uploads:
-            if len(upload.holders) < self._copy_count and not upload.is_refused:
+            if len(upload.holders) < min_copy_count and not upload.is_refused:
                 reasons = "".join(
                     f"; {store}: {reason}" for store, reason in list(upload.failures.items())[:3]
                 )

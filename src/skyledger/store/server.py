@@ -37,6 +37,7 @@ from skyledger.system.concurrency import gather_results
 _WRITABLE_KINDS: dict[Role, tuple[FileKind, ...]] = {
     Role.WORKER: (*PACK_KINDS, FileKind.DOCUMENT),
     Role.OPERATOR: (FileKind.DOCUMENT,),
+    Role.REGISTRY: (FileKind.DOCUMENT,),
     Role.STORE: tuple(FileKind),
 }
 
