@@ -11,36 +11,8 @@ from tests.pipeline.test_environment import (
     build_wrapper_file,
 )
 from tests.pipeline.test_reachable_scripts import READER, pin_stage, verify_code
-from tests.worker.test_isolation import run_jobs
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
-
-
-def read_reported_packs(site):
-    return b"".join(site.files[pack] for completion in site.completions for pack in completion.packs)
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="3.4: a subprocess's SIGTERM is not detected")
-def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(install_function):
-    body = """
-        os.system("exec > image; printf 'first half,'; kill $$; printf 'second half'")
-        return {"image": pathlib.Path("image"), "mask": b""}"""
-    run_jobs(site := install_function(body), 1)
-    assert read_reported_packs(site) == b""
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="3.4: the kernel discards an ignored signal")
-def test_partial_output_does_not_count_if_an_ignored_signal_is_sent_by_pid(install_function):
-    program = (
-        "import os, signal; signal.signal(15, signal.SIG_DFL); os.write(1, b'first half,'); "
-        "os.kill(os.getppid(), 15); os.kill(os.getpid(), 15); os.write(1, b'second half')"
-    )
-    body = f"""
-        result = subprocess.run([sys.executable, "-c", {program!r}], stdout=subprocess.PIPE)
-        return {{"image": result.stdout, "mask": b""}}"""
-    header = "import signal, sys\nsignal.signal(signal.SIGTERM, signal.SIG_IGN)"
-    run_jobs(site := install_function(body, header=header), 1)
-    assert read_reported_packs(site) == b""
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="3.6: commands are parsed, not watched")

@@ -1,4 +1,4 @@
-"""Open bugs by which a job's programs keep running."""
+"""Open bugs by which an unobserved job's programs keep running."""
 
 import contextlib
 import os
@@ -14,7 +14,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="3.18: a new group is unknown until a scan")
 def test_group_that_starts_after_the_last_scan_is_killed_with_its_supervisor(install_function, tmp_path):
     script = f"kill -STOP $PPID; setsid sleep 60 & echo $! > {tmp_path}/pid; sleep 1; kill -9 $PPID; wait"
-    run_jobs(install_function("pass", **build_command_keys(script)), 1)
+    run_jobs(install_function("pass", observe=False, **build_command_keys(script)), 1)
     pid = int((tmp_path / "pid").read_text())
     with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid)) as process:
         has_exited = bool(select.select([process], [], [], 2)[0])

@@ -93,6 +93,7 @@ class FakeSite:
     """Implements `Network.call`. A method named in `errors` fails with that code."""
 
     identity = Identity("lyra", Role.WORKER)
+    validator = mock.Mock(**{"hello.cluster_id": "test-cluster"})
 
     def __init__(self, plan: Plan, pipeline_path: Path | None = None) -> None:
         self.health = defaultdict(SiteHealth)

@@ -2,16 +2,15 @@
 
 import asyncio
 import os
+import time
 from unittest import mock
 
 import pytest
 import uvloop
 
-from skyledger.pipeline.environment.digests import ImportTracker
 from skyledger.pipeline.versions import InstalledCode
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.worker.loading import CampaignLoader
-from skyledger.worker.processes.in_worker import LoopGuard
 from tests.worker.site import IMAGE_BLOCK
 from tests.worker.test_isolation import run_jobs
 
@@ -115,31 +114,25 @@ def test_result_is_discarded_if_the_code_changed_during_the_job(install_statemen
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_lazy", [False, True])
 def test_worker_with_an_outdated_library_uses_a_child(
-    install_statement, tmp_path_factory, monkeypatch, is_lazy
+    install_statement, tmp_path_factory, monkeypatch, caplog
 ):
-    library = tmp_path_factory.mktemp("libraries") / f"gains_{is_lazy:d}.py"
+    def load_stage():
+        pipeline = loader.load_pipeline(
+            spec, spec.list_permissions(), site._pipeline_path, b"", allows_in_worker=True
+        )
+        return asyncio.run(pipeline).stages["image"]
+
+    library = tmp_path_factory.mktemp("libraries") / "outdated_gains.py"
     library.write_text("GAIN = 1")
-    site = install_statement(f"import {library.stem}", is_in_worker=True)
     monkeypatch.syspath_prepend(library.parent)
-    if not is_lazy:
-        __import__(library.stem)
-    loader, spec = CampaignLoader(ImportTracker()), site.plan.pipeline
-
-    async def has_outdated_imports():
-        pipeline = await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path)
-        loader.discard_pipeline(pipeline)
-        return pipeline.has_outdated_imports
-
-    assert not asyncio.run(has_outdated_imports()) and not asyncio.run(has_outdated_imports())
+    site = install_statement(f"import {__import__(library.stem).__name__}", is_in_worker=True)
+    loader, spec = CampaignLoader(), site.plan.pipeline
+    assert load_stage().function
+    loader = CampaignLoader()
+    time.sleep(0.02)  # A file's ctime is from a coarse clock.
     library.write_text("GAIN = 2.5")
-    pipeline = asyncio.run(
-        loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path, allows_in_worker=True)
-    )
-    group = mock.Mock(pipeline=pipeline, stage=pipeline.stages["image"])
-    assert pipeline.has_outdated_imports
-    assert group.stage.function and not LoopGuard(is_enabled=True).allows_stage(group)
+    assert not load_stage().function and f"{library} has changed" in caplog.text
 
 
 @pytest.mark.slow
@@ -149,7 +142,7 @@ def test_campaign_with_an_equal_plan_loads_the_pipeline_again(install_statement)
 
     async def load_campaign(name):
         await loader.decode_plan(FileRef(name, NO_BLOCK, 0, FileKind.DOCUMENT, bytes(32), 0), b"")
-        return await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path)
+        return await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path, b"")
 
     with mock.patch("skyledger.worker.loading.decode_plan", return_value=site.plan):
         first, repeated, successor = (asyncio.run(load_campaign(name)) for name in "aab")

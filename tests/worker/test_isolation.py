@@ -248,7 +248,10 @@ def test_input_above_max_file_bytes_fails_the_attempt(install_function, caplog, 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_drained", [True, False])
-def test_sigterm_uses_an_attempt_unless_the_worker_gets_one_too(install_function, tmp_path, is_drained):
+@pytest.mark.parametrize("observe", [True, False])
+def test_sigterm_uses_an_attempt_only_if_its_sender_is_unknown(
+    install_function, tmp_path_factory, is_drained, observe
+):
     async def signal_job():
         async with site.start_worker(1, drain := asyncio.Event()) as worker:
             site.grant_lease(IMAGE_BLOCK, [0])
@@ -259,10 +262,10 @@ def test_sigterm_uses_an_attempt_unless_the_worker_gets_one_too(install_function
                 drain.set()
             await (worker if is_drained else site.wait_until_idle())
 
-    path = tmp_path / "pid"
-    site = install_function("pass", **build_command_keys(f"echo $$ > {path}; sleep 100"))
+    path = tmp_path_factory.mktemp("markers") / "pid"
+    site = install_function("pass", observe=observe, **build_command_keys(f"echo $$ > {path}; sleep 100"))
     uvloop.run(signal_job())
-    assert not site.completions and bool(site.failures) != is_drained
+    assert not site.completions and bool(site.failures) != (is_drained or observe)
 
 
 @pytest.mark.slow
@@ -351,7 +354,7 @@ def test_value_is_read_before_a_later_library_replaces_it(install_function, tmp_
 
 def assert_program_is_killed_with_its_supervisor(install_function, tmp_path, wrapper, delay_s):
     script = f"{wrapper} sleep 60 & echo $! >> {tmp_path}/pids; sleep {delay_s}; kill -9 $PPID; wait"
-    run_jobs(install_function("pass", **build_command_keys(script)), 1)
+    run_jobs(install_function("pass", observe=False, **build_command_keys(script)), 1)
     for pid in map(int, (tmp_path / "pids").read_text().split()):
         with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid)) as process:
             assert select.select([process], [], [], 10)[0], f"process {pid} still runs"

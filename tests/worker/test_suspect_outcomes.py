@@ -9,7 +9,7 @@ import pytest
 
 from skyledger.worker.failures import InfrastructureError
 from skyledger.worker.processes.space import check_free_space
-from tests.worker.site import IMAGE_BLOCK, list_detectors
+from tests.worker.site import IMAGE_BLOCK
 from tests.worker.test_isolation import assert_jobs_succeed, build_command_keys, run_jobs
 
 # In the child only, the disk is full for as long as the job's file exists.
@@ -97,41 +97,6 @@ def test_success_does_not_count_if_a_signal_ended_a_subprocess(install_function,
 
 
 @pytest.mark.slow
-def test_signal_to_a_function_and_its_subprocess_discards_that_run(install_function, tmp_path_factory):
-    marker = tmp_path_factory.mktemp("markers") / "signalled"
-    body = f"""
-        signal_once = f"[ -e {marker} ] || {{{{ touch {marker}; kill {{os.getpid()}} $$; }}}}"
-        os.system(f"exec > image; printf 'first half,'; {{signal_once}}; printf 'second half'")
-        return {{"image": pathlib.Path("image"), "mask": b""}}"""
-    assert_jobs_succeed(site := install_function(body), 1)
-    assert marker.exists() and any(b"first half,second half" in contents for contents in site.files.values())
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("definition", ["def", "async def"])
-@pytest.mark.parametrize("targets", ["{os.getpid()} $$", "0"])
-def test_partial_output_does_not_count_if_a_function_is_terminated_in_two_runs(
-    install_function, definition, targets
-):
-    body = f"""
-        os.system(f"exec > image; printf 'first half,'; kill {targets}; printf 'second half'")
-        return {{"image": pathlib.Path("image"), "mask": b""}}"""
-    run_jobs(site := install_function(body, definition), 1)
-    assert not any(completion.packs for completion in site.completions) and not site.list_done_jobs()
-    assert "start_new_session=True" in site.get_failure_messages()[0]
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("definition", ["def", "async def"])
-def test_only_the_job_that_signals_its_function_fails(install_function, definition):
-    body = "os.system('kill 0' if job.detector == 1 else 'true')"
-    run_jobs(site := install_function(body, definition), 4, slot_count=4)
-    failed = [job for job, detector in enumerate(list_detectors(site)[:4]) if detector == 1]
-    assert failed and sorted(site.get_failure_messages()) == failed
-    assert site.list_done_jobs() == [job for job in range(4) if job not in failed]
-
-
-@pytest.mark.slow
 @pytest.mark.parametrize("definition", ["def", "async def"])
 @pytest.mark.parametrize(
     "call", ["['bash', '-c', script], start_new_session=True", "['setsid', '-w', 'bash', '-c', script]"]
@@ -176,47 +141,6 @@ def test_background_writer_that_does_not_finish_fails_the_attempt(install_functi
 @pytest.mark.slow
 def test_sleep_that_inherited_an_output_is_no_writer(install_function):
     assert_jobs_succeed(install_function("pass", **build_command_keys("exec 3> image; (sleep 100 &)")), 1)
-
-
-@pytest.mark.slow
-def test_signal_counts_although_the_pipeline_handles_it(install_function, tmp_path_factory):
-    path = tmp_path_factory.mktemp("handler") / "called"
-    body = f"""
-        import signal
-        signal.signal(signal.SIGTERM, lambda *_: pathlib.Path({str(path)!r}).touch())
-        os.system("exec > image; printf 'first half,'; kill 0; printf 'second half'")
-        return {{"image": pathlib.Path("image"), "mask": b""}}"""
-    run_jobs(site := install_function(body), 1)
-    assert path.exists() and not site.list_done_jobs()
-
-
-@pytest.mark.slow
-def test_signal_function_keeps_its_parameters_and_can_be_pickled(install_function):
-    body = """
-        import pickle, signal
-        assert pickle.loads(pickle.dumps(signal.signal)) is signal.signal
-        signal.signal(signalnum=signal.SIGUSR1, handler=signal.SIG_IGN)
-        return {"image": b"", "mask": b""}"""
-    assert_jobs_succeed(install_function(body), 1)
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    "statement",
-    ["signal.signal(signal.SIGTERM, signal.SIG_IGN)", "libc.signal(signal.SIGTERM, libc.getpid)"],
-    ids=["ignored", "compiled_handler"],
-)
-def test_group_signal_counts_although_python_does_not_handle_it(install_function, statement):
-    program = (
-        "import os, signal; signal.signal(15, signal.SIG_DFL); "
-        "os.write(1, b'first half,'); os.killpg(0, 15); os.write(1, b'second half')"
-    )
-    body = f"""
-        result = subprocess.run([sys.executable, "-c", {program!r}], stdout=subprocess.PIPE)
-        return {{"image": result.stdout, "mask": b""}}"""
-    header = f"import ctypes, signal, sys\nlibc = ctypes.CDLL(None)\n{statement}"
-    run_jobs(site := install_function(body, header=header), 1)
-    assert not site.list_done_jobs() and "SIGTERM reached" in site.get_failure_messages()[0]
 
 
 @pytest.mark.slow

@@ -223,7 +223,6 @@ def serve_worker(
     if core is not None:
         pin_process(core)
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
-    from skyledger.pipeline.environment.digests import ImportTracker
     from skyledger.worker.loading import CampaignLoader
     from skyledger.worker.packing import WorkerPack
     from skyledger.worker.processes.runner import AttemptRunner, open_shared_runner
@@ -252,7 +251,7 @@ def serve_worker(
         detect_time_limit(os.environ, time_limit_s),
     )
     slot_count = slot_count or (1 if worker_count else resources.cores)
-    identity, drain, loader = Identity(site, Role.WORKER), asyncio.Event(), CampaignLoader(ImportTracker())
+    identity, drain, loader = Identity(site, Role.WORKER), asyncio.Event(), CampaignLoader()
 
     async def run_named_worker(
         worker_name: str, network: Network, runner: AttemptRunner | None = None

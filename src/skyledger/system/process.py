@@ -23,7 +23,7 @@ _SWITCH_INTERVAL_S = 0.0002
 _GC_THRESHOLD = 50_000  # The default of 700 costs a worker with thousands of slots 4% more CPU time.
 JOB_VARIABLE_PREFIX = "SKYLEDGER_JOB_"
 THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
-_ENVIRONMENT_DEFAULTS = {
+ENVIRONMENT_DEFAULTS = {
     # Parallelism comes from processes and slots; a library's own threads would only compete with them.
     **dict.fromkeys(THREAD_COUNT_VARIABLES, "1"),
     "ARROW_IO_THREADS": "1",
@@ -32,7 +32,7 @@ _ENVIRONMENT_DEFAULTS = {
 
 
 def tune_process() -> None:
-    for name, value in _ENVIRONMENT_DEFAULTS.items():
+    for name, value in ENVIRONMENT_DEFAULTS.items():
         os.environ.setdefault(name, value)
     raise_descriptor_limit()
     sys.setswitchinterval(_SWITCH_INTERVAL_S)

@@ -19,6 +19,7 @@ from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import WorkerCapacity, convert_to_mib
 from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest, hash_pipeline
+from skyledger.software.records import Record
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
@@ -208,6 +209,9 @@ class CampaignRunner:
         if pipeline is self._versions.pipeline:
             self._versions.reload_pipeline(pipeline.spec)
             self._return_unstarted_jobs()
+
+    def record_contradiction(self, pipeline: Pipeline, stage_name: str, record: Record) -> None:
+        self._versions.record_contradiction(pipeline, stage_name, record)
 
     def _return_unstarted_jobs(self, is_selected: Callable[[LeaseState], bool] = lambda _: True) -> None:
         for lease in filter(is_selected, self._preparations):

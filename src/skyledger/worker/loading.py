@@ -4,17 +4,20 @@ import asyncio
 import logging
 import os
 import sys
+import time
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from skyledger.pipeline.environment.digests import ImportTracker, measure_environments
+from skyledger.pipeline.environment.digests import measure_environments
 from skyledger.pipeline.loader import FunctionStage, Pipeline, load_function, verify_pipeline
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef
 from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec
 from skyledger.system.errors import InputError
+from skyledger.system.file_versions import read_file_version
+from skyledger.worker.observers import ObservedPipeline, build_observers
 from skyledger.worker.processes.in_worker import has_child_variables
 from skyledger.worker.processes.inspection import load_stages
 
@@ -22,9 +25,8 @@ logger = logging.getLogger(__name__)
 
 
 class CampaignLoader:
-    def __init__(self, imports: ImportTracker | None = None) -> None:
-        """`imports` is None in a simulation, whose workers do not own their process."""
-        self._imports = imports
+    def __init__(self) -> None:
+        self._started_at_ns = time.time_ns()
         self._lock = asyncio.Lock()
         self._plans: dict[FileRef, tuple[Plan, PlanExpander]] = {}  # Only the latest campaign's.
         self._pipeline: Pipeline | None = None
@@ -45,6 +47,7 @@ class CampaignLoader:
         spec: PipelineSpec,
         allowed: Sequence[AllowedPipeline],
         directory: Path | None,
+        variable_key: bytes,
         *,
         allows_in_worker: bool = False,
     ) -> Pipeline:
@@ -54,26 +57,18 @@ class CampaignLoader:
                 pipeline = await asyncio.to_thread(verify_pipeline, spec, allowed, directory)
                 pipeline = await load_stages(pipeline, spec.stages, directory)
                 self._pipeline = await asyncio.to_thread(
-                    self._complete_pipeline, pipeline, directory, allows_in_worker
+                    self._complete_pipeline, pipeline, directory, variable_key, allows_in_worker
                 )
             return self._pipeline
 
     def _complete_pipeline(
-        self, pipeline: Pipeline, directory: Path | None, allows_in_worker: bool
+        self, pipeline: Pipeline, directory: Path | None, variable_key: bytes, allows_in_worker: bool
     ) -> Pipeline:
+        observers = build_observers(pipeline, directory, variable_key)
         if allows_in_worker and not has_child_variables():
             pipeline = self._import_stages(pipeline)
-        pipeline.code.verify_digest()  # An installation may have been in progress.
-        if self._imports:
-            self._imports.record_modules(set(map(str, pipeline.code.files.values())))
-        # Jobs run in processes that start after this, so they import the files that it measures.
-        environments = measure_environments(pipeline.spec, directory)
-        is_outdated = self._imports is not None and self._imports.detect_change(environments)
-        return replace(
-            pipeline,
-            environments=environments,
-            has_outdated_imports=is_outdated,
-        )
+        pipeline = replace(pipeline, environments=measure_environments(pipeline.spec, directory))
+        return ObservedPipeline(**vars(pipeline), observers=observers)
 
     def _import_stages(self, pipeline: Pipeline) -> Pipeline:
         """Import the stages with `in_worker`, for one load only: a later one would inherit their state."""
@@ -83,8 +78,12 @@ class CampaignLoader:
                 continue
             if stage.has_import_side_effects:
                 reason = "its import changes the process's settings, or leaves a file or a process"
+            elif stage.config.variables is not None:
+                reason = "the stage sets variables"
             elif not is_first_import:
                 reason = "this worker has imported a pipeline before; restart it"
+            elif path := self._find_outdated_module():
+                reason = f"{path} has changed since this worker started; restart it"
             else:
                 self._original_settings = self._original_settings or (dict(os.environ), list(sys.path))
                 try:
@@ -94,6 +93,18 @@ class CampaignLoader:
                     reason = str(error)
             logger.warning("ignoring pipeline.%s.in_worker, because %s", name, reason)
         return replace(pipeline, stages=stages)
+
+    def _find_outdated_module(self) -> str | None:
+        """A job in this process would use the module's earlier version."""
+        for module in list(sys.modules.values()):
+            path = getattr(module, "__dict__", {}).get("__file__")
+            if (
+                isinstance(path, str)
+                and (version := read_file_version(path))
+                and version[3] > self._started_at_ns
+            ):
+                return path
+        return None
 
     def _restore_settings(self) -> None:
         if self._original_settings:

@@ -16,6 +16,7 @@ from skyledger.system.backoff import Backoff
 from skyledger.system.errors import InputError
 from skyledger.system.text import truncate_text
 from skyledger.worker.context import WorkerContext
+from skyledger.worker.processes.environment import build_job_environment
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +60,7 @@ class RecordChecker:
         self._context.poller.request_poll(0.0)
 
     def _build_context(self, check: RecordCheck) -> Context:
-        variables = os.environ
+        variables = build_job_environment(os.environ, check.pipeline.stages[check.stage])
         return build_stage_context(
             check.pipeline, check.stage, self._context.pipeline_path, variables, self._context.variable_key
         )

@@ -1,7 +1,6 @@
-"""Starts queued jobs as slots become free, and accepts their results if their code is unchanged (R19)."""
+"""Starts queued jobs as slots become free, and accepts their results if no file has changed (R19)."""
 
 import asyncio
-import logging
 import math
 from collections import deque
 from collections.abc import AsyncIterator, Callable
@@ -12,8 +11,8 @@ from functools import partial
 from typing import NamedTuple, Protocol
 
 from skyledger.pipeline.loader import Pipeline
-from skyledger.pipeline.versions import CodeMismatchError, FileVersionError
 from skyledger.protocol.resources import NO_RESOURCES, WorkerCapacity
+from skyledger.software.records import Record
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
@@ -21,16 +20,13 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError
 from skyledger.worker.faults import describe_temporary_directory
 from skyledger.worker.function_calls import TIME_SLICE_S
 from skyledger.worker.leases import LeaseState
+from skyledger.worker.observers import Layers, StageObserver, Verdict, get_observer, take_observations
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.results import Results
 
-logger = logging.getLogger(__name__)
-
 MIN_CALL_S = 0.001  # The resolution of the event loop's clock.
 MAX_CALL_JOBS = 4096
-MAX_CHECK_AGE_S = 1.0  # The check of the code before a call only saves work, since the one after it decides.
-MAX_INLINE_PATHS = 32  # This many calls of `stat` cost less than a switch to a thread.
 # With `in_worker`, jobs that end within this share of their duration share one check, and the next call.
 CHECK_INTERVAL_SHARE = 0.02
 MAX_CHECK_INTERVAL_S = 0.008
@@ -54,6 +50,9 @@ class SlotListener(Protocol):
 
     def reject_pipeline(self, pipeline: Pipeline) -> None:
         """Start no more jobs of `pipeline`, whose files have changed."""
+
+    def record_contradiction(self, pipeline: Pipeline, stage_name: str, record: Record) -> None:
+        """An attempt has read another version of one of the pipeline's own files than `submit`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -98,7 +97,6 @@ class SlotPool:
         self._has_changed = asyncio.Event()
         self._unchecked: list[_UncheckedResults] = []
         self._has_results = asyncio.Event()
-        self._checked_at = -math.inf
         self._task: asyncio.Task[None] | None = None
         self._reservations = AsyncExitStack()  # The outbox capacity for the outputs in `_unchecked`.
         self._last_job_seconds = {"image": 0.0, "patch": 0.0}
@@ -142,10 +140,6 @@ class SlotPool:
                     await self._has_changed.wait()
                     await self._outbox.has_capacity.wait()
                     self._has_changed.clear()
-                    is_check_due = get_time() > self._checked_at + MAX_CHECK_AGE_S
-                    if is_check_due and (found := self._find_startable_group()):
-                        queue, index, _ = found
-                        await self._verify_code(queue[index].pipeline)
                     self._start_calls()
                     self._listener.record_free_slots(self._capacity)
 
@@ -168,32 +162,35 @@ class SlotPool:
                 await asyncio.sleep(delay_s)
 
     async def _accept_unchecked_results(self) -> float:
-        """Check each pipeline's files once for all jobs that have ended. Return the next check's delay."""
+        """Check the files once for all jobs that have read the same. Return the next check's delay."""
         items, self._unchecked = self._unchecked, []
-        pipelines = dict.fromkeys(item.group.pipeline for item in items)
-        intact_pipelines = [pipeline for pipeline in pipelines if await self._verify_code(pipeline)]
-        for group, results, slot_count, job_seconds in items:
+        attempts = [
+            (get_observer(item.group.pipeline, item.group.batch.stage_name), take_observations(item.results))
+            for item in items
+        ]
+        observed = {(observer, layers) for observer, layers in attempts if observer}
+        verdicts = await asyncio.to_thread(_check_attempts, observed) if observed else {}
+        for (group, results, slot_count, job_seconds), (observer, layers) in zip(
+            items, attempts, strict=True
+        ):
             self._free_slots(group.lease, slot_count)
-            if group.pipeline in intact_pipelines and not group.lease.is_cancelled:
+            verdict = verdicts[observer, layers] if observer else Verdict(None)
+            results.record = verdict.record
+            if verdict.problem:
+                self._reject_pipeline(group, verdict)
+            if not verdict.problem and not group.lease.is_cancelled:
                 self._listener.accept_results(group.lease, results, job_seconds)
             else:
                 self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))
                 self._listener.return_jobs(group.select_jobs(results.indexes))
         return group.stage.config.in_worker * min(CHECK_INTERVAL_SHARE * job_seconds, MAX_CHECK_INTERVAL_S)
 
-    async def _verify_code(self, pipeline: Pipeline) -> bool:
-        """Return whether the files of `pipeline` are unchanged since it was loaded, or else reject it."""
-        self._checked_at = get_time()
-        try:
-            if not pipeline.code.is_unchanged(MAX_INLINE_PATHS):
-                await asyncio.to_thread(pipeline.code.verify_digest)
-        except (CodeMismatchError, OSError) as error:
-            logger.warning("discarding the attempts of pipeline version %r: %s", pipeline.spec.version, error)
-            self._listener.reject_pipeline(pipeline)
-            if isinstance(error, FileVersionError):  # The reload succeeds, so it reports no problem.
-                self._context.faults.suspend_worker(str(error))
-            return False
-        return True
+    def _reject_pipeline(self, group: JobGroup, verdict: Verdict) -> None:
+        """The next load starts new fork servers, in case that they have imported the changed file."""
+        if verdict.is_contradiction and verdict.record:
+            self._listener.record_contradiction(group.pipeline, group.batch.stage_name, verdict.record)
+        self._listener.reject_pipeline(group.pipeline)
+        self._context.faults.suspend_worker(verdict.problem)
 
     def _start_calls(self) -> None:
         while found := self._find_startable_group():
@@ -290,6 +287,12 @@ class SlotPool:
         lease.slot_count -= slot_count
         self._capacity.add_jobs(lease.grant.resources, -slot_count)
         self._has_changed.set()
+
+
+def _check_attempts(
+    attempts: set[tuple[StageObserver, Layers]],
+) -> dict[tuple[StageObserver, Layers], Verdict]:
+    return {(observer, layers): observer.check_attempt(layers) for observer, layers in attempts}
 
 
 def _take_jobs(queue: deque[JobGroup], index: int, job_count: int) -> JobGroup:

@@ -1,7 +1,6 @@
 """Turns a command's placeholders into one job's arguments, and writes the files that they name."""
 
 import dataclasses
-from collections.abc import Mapping
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -10,11 +9,8 @@ import msgspec
 
 from skyledger.config.command import expand_placeholders, list_placeholders
 from skyledger.pipeline import ImageJob, PatchJob
-from skyledger.pipeline.command_files import find_uncovered_placeholder
-from skyledger.pipeline.coverage import StageCoverage
 from skyledger.pipeline.external import MissingValueError, get_job_value
 from skyledger.pipeline.loader import CommandStage
-from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE
 from skyledger.system.json_values import spell_non_finite_floats
 from skyledger.worker.failures import ProcessError
 
@@ -23,14 +19,7 @@ _OPTION_PREFIXES = ("-", "@")
 
 
 class ArgumentBuilder:
-    def __init__(
-        self,
-        stage: CommandStage,
-        job: ImageJob | PatchJob,
-        scratch_directory: Path,
-        coverage: StageCoverage | None = None,
-    ) -> None:
-        self._coverage = coverage
+    def __init__(self, stage: CommandStage, job: ImageJob | PatchJob, scratch_directory: Path) -> None:
         self._stage = stage
         self._job = job
         self._scratch_directory = scratch_directory
@@ -48,13 +37,6 @@ class ArgumentBuilder:
 
     def _expand_argument(self, template: str) -> str:
         values = {name: self._get_value(name) for name in list_placeholders(template)}
-        if uncovered := find_uncovered_placeholder(template, values):
-            raise ProcessError(
-                f"{{{uncovered}}} = {values[uncovered]!r} makes {template} name a file "
-                "that code_digest does not cover"
-            )
-        row = {name.removeprefix("row."): value for name, value in values.items() if name.startswith("row.")}
-        self._check_row_values(row, is_argument=True)
         argument = expand_placeholders(template, values.get)
         # With each text value masked, a prefix can only come from the template or from a negative number.
         masked = expand_placeholders(
@@ -63,19 +45,6 @@ class ArgumentBuilder:
         if argument.startswith(_OPTION_PREFIXES) and not masked.startswith(_OPTION_PREFIXES):
             raise ProcessError(f"the argument {template} = {argument!r} would be read as an option")
         return argument
-
-    def _check_row_values(self, row: Mapping[str, object], is_argument: bool) -> None:
-        """The digest covers the scripts that parameters and settings name, but is independent of the rows."""
-        for column, value in row.items():
-            if (
-                self._coverage
-                and isinstance(value, str)
-                and (name := self._coverage.find_named_script(column, value, is_argument))
-            ):
-                raise ProcessError(
-                    f"column {column!r} of the job's row names {name}, {UNCOVERED_CODE_MESSAGE}; "
-                    "add it to pipeline.image.files"
-                )
 
     def _get_value(self, placeholder: str) -> object:
         kind, _, name = placeholder.partition(".")
@@ -103,7 +72,6 @@ class ArgumentBuilder:
         fields = {field.name: getattr(job, field.name) for field in dataclasses.fields(job)}
         fields["parameters"] = spell_non_finite_floats(dict(job.parameters))
         if isinstance(job, ImageJob):
-            self._check_row_values(job.row, is_argument=False)
             return fields | {"row": dict(job.row)}
         inputs = [
             {

@@ -1,18 +1,17 @@
 """A slot's call of a function in a child process."""
 
-import asyncio
-
 import numpy as np
 
 from skyledger.plan.arrays import IntArray
 from skyledger.system.concurrency import gather_results
 from skyledger.worker.calls import JobGroup, ResultsCallback
 from skyledger.worker.failures import ProcessError
-from skyledger.worker.processes.checks import SIGNAL_GRACE_S, IsolatedCall
+from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.functions import FunctionProcess, ProcessContext
 from skyledger.worker.processes.pool import FunctionPool
 from skyledger.worker.processes.replies import Reply
-from skyledger.worker.processes.workspace import SharedWorkspaceError, SignalledFunctionError
+from skyledger.worker.processes.signals import UnknownSenderError
+from skyledger.worker.processes.workspace import SharedWorkspaceError
 from skyledger.worker.results import Results
 
 
@@ -22,7 +21,6 @@ class ChildCall(IsolatedCall):
     ) -> None:
         super().__init__(group, context, on_results)
         self._pool = pool
-        self._is_repeated = False
 
     async def run(self) -> list[IntArray]:
         async with self._pool.get_call_limit(self.group):
@@ -37,17 +35,6 @@ class ChildCall(IsolatedCall):
         errors = reply.results.failures | reply.results.exclusions if reply.results else {}
         await self._check_failure("\n".join(dict.fromkeys(errors.values())))
 
-    async def _repeat_call(
-        self, rows: IntArray, process: FunctionProcess, error: SignalledFunctionError
-    ) -> list[IntArray]:
-        """A single signal uses no attempt. One that recurs, as from `kill 0`, counts as a crash."""
-        await asyncio.sleep(SIGNAL_GRACE_S)
-        if self._is_repeated or not len(rows):
-            return await self._isolate_crash(rows, process, error)
-        await self._check_failure(error)
-        self._is_repeated = True
-        return await self._run_rows(rows, self._pool.get_process(self.group))
-
     async def _run_rows(self, rows: IntArray, process: FunctionProcess) -> list[IntArray]:
         def emit_results(results: Results) -> None:
             finished_rows, results.indexes = rows[results.indexes], indexes[results.indexes]
@@ -57,8 +44,10 @@ class ChildCall(IsolatedCall):
         try:
             batch = self.group.batch.select_jobs(indexes)
             unfinished = await process.run_call(batch, self._check_reply, emit_results)
-        except SignalledFunctionError as error:
-            return await self._repeat_call(rows[self._is_pending[rows]], process, error)
+        except UnknownSenderError as error:
+            if len(rows := rows[self._is_pending[rows]]) and await self._allow_repetition(error):
+                return await self._run_rows(rows, self._pool.get_process(self.group))
+            return await self._isolate_crash(rows, process, error)
         except SharedWorkspaceError:
             self._pool.stop_sharing(process.key)
             pending = indexes[self._is_pending[rows]]
@@ -78,7 +67,7 @@ class ChildCall(IsolatedCall):
         group = self.group
         if len(rows) == 1 and (process.job_count == 1 or not (process.key.is_shared or group.is_generator)):
             await self._check_failure(error)
-            self._emit_error(rows, error)
+            self._emit_failure(rows, error, process.layers, process.failure_hint)
             return []
         if len(rows) > 1 and not group.is_generator:
             return np.array_split(group.indexes[rows], 2 if group.stage.config.is_batch else len(rows))

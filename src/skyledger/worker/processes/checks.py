@@ -4,13 +4,14 @@ import asyncio
 import re
 import tempfile
 
+from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError
+from skyledger.worker.observers import Layers, attach_observations
 from skyledger.worker.processes.functions import ProcessContext
 from skyledger.worker.processes.memory import count_oom_kills
+from skyledger.worker.processes.signals import SIGNAL_GRACE_S, UnknownSenderError
 from skyledger.worker.processes.space import check_free_space
-
-SIGNAL_GRACE_S = 1.0  # A batch system may signal a job this long before its worker.
 
 # A wrapper such as a shell or `subprocess.run` passes on only the text of these causes.
 _NO_SPACE = re.compile(
@@ -32,7 +33,21 @@ class IsolatedCall(SlotCall):
         super().__init__(group, on_results)
         self._context = context
         self._oom_kill_count = count_oom_kills() if group.can_get_more_memory else 0
+        self._is_repeated = False
         self._interval_start = context.space_monitor.start_interval()
+
+    async def _allow_repetition(self, error: UnknownSenderError) -> bool:
+        """Return whether the jobs run again in this call, without using an attempt."""
+        await asyncio.sleep(SIGNAL_GRACE_S)
+        if self._is_repeated:
+            return False
+        await self._check_failure(error)
+        self._is_repeated = True
+        return True
+
+    def _emit_failure(self, rows: IntArray, error: BaseException, layers: Layers, hint: str) -> None:
+        results = self._converter.convert_job_results(self.group.indexes[rows], [error])
+        self._emit_results(rows, attach_observations(results, layers, hint))
 
     def _check_space(self) -> None:
         self._context.space_monitor.check_interval(self._interval_start)

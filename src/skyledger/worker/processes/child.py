@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 import os
 import pickle
 import re
@@ -12,21 +11,28 @@ import socket
 import subprocess
 import sys
 import tempfile
-from collections.abc import AsyncIterator, Sequence
-from dataclasses import dataclass
+import weakref
+from collections import deque
+from collections.abc import AsyncIterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
 from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.resources import MIB_PER_GB, Resources
 from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE
+from skyledger.software.context import Context
+from skyledger.software.import_hook import add_import_hook
+from skyledger.software.observations import Observation
 from skyledger.system.procfs import list_descendants, read_thread_states
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
-from skyledger.worker.processes import fork_server, supervisor
+from skyledger.worker.observers import get_observer, get_tracing_context
+from skyledger.worker.processes import fork_server, preloading, supervisor
 from skyledger.worker.processes.environment import build_job_environment
+from skyledger.worker.processes.launches import Exit, Launch, Report, ReportRequest, encode_frame, read_frame
 from skyledger.worker.processes.logs import LogCapture
-from skyledger.worker.processes.preloading import Preload, list_own_packages
-from skyledger.worker.processes.supervisor import Exit, Launch
+from skyledger.worker.processes.preloading import Preload
 
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 SERVER_EXIT_TIMEOUT_S = 0.2
@@ -45,6 +51,26 @@ class FunctionProgram(NamedTuple):
     channel: socket.socket
 
 
+class _StageServer:
+    """The worker's end of a function's server."""
+
+    def __init__(self, requests: socket.socket) -> None:
+        self.requests = requests
+        self.observation_descriptor = os.memfd_create("observation")
+        weakref.finalize(self, os.close, self.observation_descriptor)  # A child may outlive `requests`.
+
+    @cached_property
+    def observation(self) -> Observation:
+        """What the server read before its first fork."""
+        size = os.fstat(self.observation_descriptor).st_size
+        try:
+            observation: Observation = pickle.loads(os.pread(self.observation_descriptor, size, 0))
+        except (EOFError, pickle.UnpicklingError) as error:
+            self.requests.close()  # The next child gets a new server.
+            raise InfrastructureError("the tracer of a function's fork server has failed") from error
+        return observation
+
+
 @dataclass(frozen=True, slots=True)
 class ChildProcess:
     name: str
@@ -52,8 +78,10 @@ class ChildProcess:
     supervisor_pid: int
     directory: Path
     log: LogCapture
+    server: _StageServer | None  # None for a command.
     _reader: asyncio.StreamReader
     _writer: asyncio.StreamWriter
+    _reports: deque[asyncio.Future[Report]] = field(default_factory=deque)
 
     @property
     def scratch_directory(self) -> Path:
@@ -67,18 +95,41 @@ class ChildProcess:
         is_shared: bool = False,
         limits_memory: bool = True,
         output_names: Sequence[str] = (),
+        environment: Mapping[str, str] | None = None,
+        context: Context | None = None,
+        ignored_paths: Sequence[str] = (),
     ) -> None:
+        """`environment` has a command's variables. With `context`, the program is traced."""
         memory_mib = self.resources.memory_mib
-        environment = {"SKYLEDGER_MEMORY_MIB": str(memory_mib)} if memory_mib else {}
+        variables = dict(environment or {}) | (
+            {"SKYLEDGER_MEMORY_MIB": str(memory_mib)} if memory_mib else {}
+        )
         max_memory_bytes = memory_mib << 20 if limits_memory else 0
-        launch = Launch(arguments, environment, max_file_bytes, max_memory_bytes, not is_shared, output_names)
-        self._writer.write(json.dumps(launch).encode() + b"\n")
+        launch = Launch(
+            arguments,
+            variables,
+            max_file_bytes,
+            max_memory_bytes,
+            not is_shared,
+            output_names,
+            context,
+            ignored_paths,
+        )
+        self._writer.write(encode_frame(launch))
+
+    async def request_report(self, *, ends_job: bool, ignored_paths: Sequence[str] = ()) -> Report:
+        """Another task must be in `wait_for_exit`. If the program exits first, this never returns."""
+        self._reports.append(report := asyncio.Future[Report]())
+        self._writer.write(encode_frame(ReportRequest(ends_job, ignored_paths)))
+        return await report
 
     async def wait_for_exit(self) -> Exit:
-        with contextlib.suppress(ConnectionError):
-            if line := await self._reader.readline():
-                return Exit(*json.loads(line))
-        raise InfrastructureError(f"the supervisor of {self.name} was killed, or could not fork")
+        while isinstance(message := await read_frame(self._reader), Report):
+            if not (report := self._reports.popleft()).done():
+                report.set_result(message)
+        if isinstance(message, Exit):
+            return message
+        raise message or InfrastructureError(f"the supervisor of {self.name} was killed")
 
     async def stop(self) -> None:
         """Kill the program and its descendants, and remove its directory."""
@@ -89,6 +140,8 @@ class ChildProcess:
         is_uninterruptible, runnable_count = True, 0
         for _ in range(STATE_SAMPLE_COUNT):
             states = set[bytes]().union(*map(read_thread_states, list_descendants(self.supervisor_pid)))
+            if b"t" in states:  # It waits for its tracer, which may be reading the same file.
+                states |= read_thread_states(self.supervisor_pid)
             is_uninterruptible &= b"D" in states
             runnable_count += b"R" in states
             await asyncio.sleep(STATE_SAMPLE_INTERVAL_S)
@@ -123,13 +176,20 @@ class ForkServer:
         self._is_interactive = is_interactive
         # Copies, because a job with `in_worker` may change the originals.
         self._environment, self._search_path = dict(os.environ), list(map(os.path.abspath, sys.path))
-        # By a job's cores, because numpy fixes its thread count when it is imported.
-        self._servers: dict[int, _ServerProcess] = {}
+        self._server: _ServerProcess | None = None
         self._fork_limit = asyncio.Semaphore(MAX_PENDING_FORKS)
 
     def close(self) -> None:
-        while self._servers:
-            self._servers.popitem()[1].close()
+        if self._server:
+            self._server.close()
+            self._server = None
+
+    def build_environment(self, pipeline: Pipeline, stage_name: str) -> dict[str, str]:
+        """A worker's jobs get exactly the variables that their records have."""
+        if not (observer := get_observer(pipeline, stage_name)):
+            return build_job_environment(self._environment, pipeline.spec.stages[stage_name])
+        variables = dict(observer.context.variables)
+        return variables if observer.unobserved_cause else add_import_hook(variables)
 
     @contextlib.asynccontextmanager
     async def open_child(
@@ -154,78 +214,95 @@ class ForkServer:
                     streams = (
                         [0, 1, 2] if self._is_interactive else [null_file.fileno(), log_writer, log_writer]
                     )
-                    self._request_fork(resources.cores, [*streams, supervisor_connection.fileno()], function)
+                    server = self._request_fork([*streams, supervisor_connection.fileno()], function)
                 stack.push_async_callback(_stop_supervisor, reader, writer)
-                if not (line := await reader.readline()):
+                if not (greeting := await read_frame(reader)):
                     raise OSError(f"cannot create a job directory: {log.take_text() or 'the fork failed'}")
-            supervisor_pid, directory = json.loads(line)
+            supervisor_pid, directory = greeting
             # The directory is still there only if the supervisor was killed.
             removal.push_async_callback(asyncio.to_thread, shutil.rmtree, directory, ignore_errors=True)
-            yield ChildProcess(name, resources, supervisor_pid, Path(directory), log, reader, writer)
+            yield ChildProcess(name, resources, supervisor_pid, Path(directory), log, server, reader, writer)
 
-    def _request_fork(
-        self, core_count: int, descriptors: list[int], function: FunctionProgram | None
-    ) -> None:
-        if server := self._servers.get(core_count):
-            # A newly loaded pipeline gets a new interpreter, because a library may have changed too.
-            if not function or server.pipeline in (None, function.pipeline):
-                with contextlib.suppress(ConnectionError):
-                    return server.request_fork(descriptors, function)
-            self._servers.pop(core_count).close()
-        self._servers[core_count] = _ServerProcess(
-            build_job_environment(self._environment, core_count), self._search_path
-        )
-        return self._servers[core_count].request_fork(descriptors, function)
+    def _request_fork(self, descriptors: list[int], function: FunctionProgram | None) -> _StageServer | None:
+        environment = self.build_environment(function.pipeline, function.stage_name) if function else {}
+        if self._server:
+            with contextlib.suppress(ConnectionError):
+                return self._server.request_fork(descriptors, function, environment)
+            self.close()
+        self._server = _ServerProcess(build_job_environment(self._environment, None), self._search_path)
+        return self._server.request_fork(descriptors, function, environment)
 
 
 class _ServerProcess:
-    """A `fork_server`, and the further one that it has forked for each stage's function."""
+    """A `fork_server`, and the further one that it has started for each stage's function."""
 
     def __init__(self, environment: dict[str, str], search_path: list[str]) -> None:
-        # Children have the worker's `sys.path`, so they import the files whose digest the worker verifies.
-        script = f"import sys; sys.path[:] = sys.argv[1:]; from {fork_server.__name__} import main; main()"
-        options = ["-uB" if sys.dont_write_bytecode else "-u", "-X", "faulthandler", "-c", script]
+        self._search_path = search_path
         requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with requests, server_requests:
             self._process = subprocess.Popen(
-                [sys.executable, *options, *search_path],
+                self._build_arguments(fork_server.__name__),
                 stdin=server_requests.fileno(),
                 cwd="/",
                 env=environment,
                 process_group=0,
             )
             self._requests = requests.dup()
-        self._stage_servers: dict[tuple[str, bool], socket.socket] = {}
-        self.pipeline: Pipeline | None = None
+        self._stage_servers: dict[tuple[str, bool], _StageServer] = {}
+        self._pipeline: Pipeline | None = None
 
     def close(self) -> None:
-        for requests in (self._requests, *self._stage_servers.values()):
-            requests.close()
+        self._close_stage_servers()
+        self._requests.close()
         with contextlib.suppress(subprocess.TimeoutExpired):
             self._process.wait(SERVER_EXIT_TIMEOUT_S)
         self._process.kill()
         self._process.wait()
 
-    def request_fork(self, descriptors: list[int], function: FunctionProgram | None) -> None:
-        """Raises `ConnectionError` if a server has exited."""
-        requests = self._requests
+    def request_fork(
+        self, descriptors: list[int], function: FunctionProgram | None, environment: dict[str, str]
+    ) -> _StageServer | None:
+        """Raises `ConnectionError` if a server has exited. `environment` is that of `function`."""
+        server = function and self._open_stage_server(function, environment)
         if function:
-            requests = self._open_stage_server(function)
             descriptors = [*descriptors, function.channel.fileno()]
+        requests = server.requests if server else self._requests
         socket.send_fds(requests, [pickle.dumps(tempfile.gettempdir())], descriptors)
+        return server
 
-    def _open_stage_server(self, function: FunctionProgram) -> socket.socket:
+    def _build_arguments(self, module_name: str) -> list[str]:
+        """Children have the worker's `sys.path`, which includes the pipeline's directory."""
+        search_path = f"sys.argv[1 : {1 + len(self._search_path)}]"
+        script = f"import sys; sys.path[:] = {search_path}; from {module_name} import main; main()"
+        options = ["-uB" if sys.dont_write_bytecode else "-u", "-X", "faulthandler", "-c", script]
+        return [sys.executable, *options, *self._search_path]
+
+    def _close_stage_servers(self) -> None:
+        while self._stage_servers:
+            self._stage_servers.popitem()[1].requests.close()
+
+    def _open_stage_server(self, function: FunctionProgram, environment: dict[str, str]) -> _StageServer:
         pipeline, stage_name, has_siblings, _ = function
-        self.pipeline = pipeline
-        if (key := (stage_name, has_siblings)) not in self._stage_servers:
-            module_name = pipeline.spec.stages[stage_name].module_name
-            packages = list_own_packages(pipeline.spec, stage_name)
-            preload = Preload(module_name, packages, tempfile.gettempdir(), IMPORT_TIMEOUT_S, has_siblings)
-            requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            with requests, server_requests:
-                socket.send_fds(self._requests, [pickle.dumps(preload)], [server_requests.fileno()])
-                self._stage_servers[key] = requests.dup()
-        return self._stage_servers[key]
+        if pipeline is not self._pipeline:  # A library may have changed since the previous load.
+            self._close_stage_servers()
+            self._pipeline = pipeline
+        server = self._stage_servers.get(key := (stage_name, has_siblings))
+        if server and server.requests.fileno() >= 0:
+            return server
+        context, parent_directory = get_tracing_context(pipeline, stage_name), tempfile.gettempdir()
+        arguments = self._build_arguments(preloading.__name__)
+        module_name = pipeline.spec.stages[stage_name].module_name
+        requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with requests, server_requests, open(os.memfd_create("launch"), "w+b") as file:
+            pickle.dump(fork_server.ServerLaunch(arguments, environment, context, parent_directory), file)
+            file.seek(0)
+            server = self._stage_servers[key] = _StageServer(requests.dup())
+            descriptors = [server_requests.fileno(), file.fileno(), server.observation_descriptor]
+            socket.send_fds(self._requests, [pickle.dumps(None)], descriptors)
+            requests.send(
+                pickle.dumps(Preload(module_name, parent_directory, IMPORT_TIMEOUT_S, has_siblings))
+            )
+        return server
 
 
 async def _stop_supervisor(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

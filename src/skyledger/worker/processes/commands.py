@@ -8,17 +8,19 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
-from skyledger.pipeline.coverage import StageCoverage
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
 from skyledger.system.clock import get_time
 from skyledger.worker.failures import InfrastructureError, ProcessError
+from skyledger.worker.observers import Layers, attach_observations, get_tracing_context, list_input_paths
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.child import ChildProcess
+from skyledger.worker.processes.launches import Exit, Report
 from skyledger.worker.processes.output_memory import LEAF_COPY_COUNT, check_output_size
+from skyledger.worker.processes.signals import UnknownSenderError, check_outside_signals
 from skyledger.worker.processes.timeouts import limit_running_time
 from skyledger.worker.results import ResultConverter, Results
 
@@ -26,17 +28,29 @@ DEFAULT_TIMEOUT_S = 24 * 3600.0
 
 
 class CommandCall(IsolatedCall):
+    _report: Report | None = None
+
     async def run(self) -> list[IntArray]:
+        while not await self._run_attempt():
+            self._report = None
+        return []
+
+    async def _run_attempt(self) -> bool:
+        """Return False if the job must run again."""
         stage = self.group.stage
         assert isinstance(stage, CommandStage)
         config, batch = stage.config, self.group.batch.select_jobs(self.group.indexes)
-        name, coverage = Path(stage.program).name, self.group.pipeline.coverages.get(batch.stage_name)
+        name = Path(stage.program).name
         async with self._context.fork_server.open_child(name, self.group.lease.grant.resources) as child:
             try:
-                log, duration_s, peak_memory_mib = await _run_program(stage, batch, child, coverage)
+                outcome, duration_s = await self._run_program(stage, batch, child)
+                _check_exit(config, child, outcome, log := child.log.take_text())
             except (ProcessError, ExcludeJob) as error:
+                if isinstance(error, UnknownSenderError) and await self._allow_repetition(error):
+                    return False
                 await self._check_failure(error)
-                return self._isolate_error(error)
+                self._emit_failure(np.arange(1), error, *self._get_observations())
+                return True
             self._check_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
             async with self._context.reserve_capacity(byte_count := _measure_outputs(config, child)):
@@ -47,30 +61,44 @@ class CommandCall(IsolatedCall):
                     await self._check_failure(f"{results.failures[0]}\n{log}")
                 results.log = log if results.failures or self._context.keeps_logs else ""
                 results.indexes = self.group.indexes
-                results.duration_s, results.peak_memory_mib = duration_s, peak_memory_mib
+                results.duration_s, results.peak_memory_mib = duration_s, outcome.peak_memory_mib
                 await child.stop()  # The next job of this slot needs the directory's space.
-                self._emit_prefix(results)
-        return []
+                self._emit_prefix(attach_observations(results, *self._get_observations()))
+        return True
+
+    def _get_observations(self) -> tuple[Layers, str]:
+        return ((self._report.observation,), self._report.failure_hint) if self._report else ((), "")
+
+    async def _run_program(
+        self, stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess
+    ) -> tuple[Exit, float]:
+        """Return the outcome and the duration, or else raise `ProcessError`."""
+        config, pipeline = stage.config, self.group.pipeline
+        timeout_s = config.timeout_s or DEFAULT_TIMEOUT_S
+        child.start_program(
+            await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory)),
+            config.max_file_bytes,
+            output_names=[config.get_file_name(name) for name in config.outputs if name != LOG_OUTPUT],
+            environment=self._context.fork_server.build_environment(pipeline, batch.stage_name),
+            context=get_tracing_context(pipeline, batch.stage_name),
+            ignored_paths=list_input_paths(config, batch),
+        )
+        started_at = get_time()
+        try:
+            async with limit_running_time(timeout_s):
+                outcome = await child.wait_for_exit()
+        except TimeoutError:
+            event = await child.describe_timeout(f"timeout_s = {timeout_s:g}")
+            await child.stop()
+            raise child.build_error(event, child.log.take_text()) from None
+        self._report = outcome.report
+        return outcome, get_time() - started_at
 
 
-async def _run_program(
-    stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess, coverage: StageCoverage | None
-) -> tuple[str, float, int]:
-    """Return the log, the duration and the peak memory, or else raise `ProcessError` or `ExcludeJob`."""
-    config = stage.config
-    timeout_s = config.timeout_s or DEFAULT_TIMEOUT_S
-    arguments = await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory, coverage))
-    output_names = [config.get_file_name(name) for name in config.outputs if name != LOG_OUTPUT]
-    child.start_program(arguments, config.max_file_bytes, output_names=output_names)
-    started_at = get_time()
-    try:
-        async with limit_running_time(timeout_s):
-            outcome = await child.wait_for_exit()
-    except TimeoutError:
-        event = await child.describe_timeout(f"timeout_s = {timeout_s:g}")
-        await child.stop()
-        raise child.build_error(event, child.log.take_text()) from None
-    log = child.log.take_text()
+def _check_exit(config: StageSpec, child: ChildProcess, outcome: Exit, log: str) -> None:
+    """Raise `ProcessError`, `ExcludeJob` or `InfrastructureError` unless the program has succeeded."""
+    if outcome.report and not outcome.has_exceeded_memory:
+        check_outside_signals(outcome.report.outside_signals, child.name, log)
     if outcome.code != 0:
         last_line = log.strip().rpartition("\n")[2].strip()
         if outcome.code == config.exclude_exit_code:
@@ -84,7 +112,6 @@ async def _run_program(
             "wait for that process",
             log,
         )
-    return log, get_time() - started_at, outcome.peak_memory_mib
 
 
 def _measure_outputs(config: StageSpec, child: ChildProcess) -> int:

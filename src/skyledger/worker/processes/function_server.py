@@ -2,8 +2,7 @@
 
 The worker first sends a `Setup`, which the child answers after the import with a `FunctionStage`, or in an
 inspection with its `InputError`. Each later message is a list of `Request`s or a `ReplyBatch`.
-A `SharedWorkspaceError` in place of a batch voids all running calls. A `ProcessError` in place of
-any message makes the worker end the child.
+A `SharedWorkspaceError` in place of a batch voids all running calls.
 """
 
 import asyncio
@@ -13,40 +12,32 @@ import os
 import pdb
 import signal
 import sys
-import threading
 import time
 import traceback
 from dataclasses import replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import numpy.random
 import uvloop
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
-from skyledger.pipeline.coverage import LOADING_EVENTS, StageCoverage
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
-from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE, StageSpec
+from skyledger.specs.pipeline import StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.procfs import read_resident_bytes
 from skyledger.tables.range_indexes import install_row_digests
 from skyledger.worker.calls import StageJobs
-from skyledger.worker.failures import InfrastructureError, ProcessError
+from skyledger.worker.failures import InfrastructureError
 from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.import_state import ImportState
 from skyledger.worker.processes.job_forks import JobForker
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
-from skyledger.worker.processes.workspace import (
-    SIGNALLED_FUNCTION_MESSAGE,
-    SharedWorkspaceError,
-    SignalledFunctionError,
-    Workspace,
-    read_process_settings,
-)
+from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
 from skyledger.worker.results import Results
 
 # The interval limits the work that concurrent calls lose by sharing a directory.
@@ -59,7 +50,6 @@ class Setup(NamedTuple):
     is_shared: bool = False  # Whether the process runs calls concurrently.
     uses_debugger: bool = False
     is_inspection: bool = False  # Whether the process only imports the function.
-    coverage: StageCoverage | None = None
     isolates_calls: bool = False  # Whether each call starts from the state after the import.
     # pyarrow imports pandas, if it is installed, when it first converts a list. Each fork would repeat that.
     imports_pandas: bool = False
@@ -74,20 +64,21 @@ class ReplyBatch(NamedTuple):
     replies: list[Reply]
     resident_bytes: int  # The process's memory before the call, if it is not shared.
     is_reusable: bool  # Whether the process may get another call.
-    import_cause: str = ""  # Why the next job needs a new import, if a fork could not isolate it.
-    has_imported_pandas: bool = False  # Whether a fork did.
+    import_cause: str  # Why the next job needs a new import, if a fork could not isolate it.
+    has_imported_pandas: bool  # Whether a fork did.
+    # Since the previous batch: whether a job had a subprocess, and whether this process got SIGTERM.
+    has_subprocess: bool
+    has_sigterm: bool
 
 
 def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
-    workspace.watch_termination_signal()
+    signal.signal(signal.SIGTERM, workspace.record_sigterm)
     os.register_at_fork(after_in_child=_reset_termination_signal)
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
     setup: Setup = channel.read_message()
-    if setup.coverage:
-        _forbid_uncovered_code(setup.stage_name, setup.coverage, channel)
     if setup.stage_name == "patch":
         install_row_digests()
     settings = read_process_settings()
@@ -113,22 +104,6 @@ def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
 def _reset_termination_signal() -> None:
     if not JobForker.is_forking:
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
-
-
-def _forbid_uncovered_code(stage_name: str, coverage: StageCoverage, channel: BlockingChannel) -> None:
-    """Have the worker end this process, because the function could catch an exception and use a default."""
-
-    def check_event(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in LOADING_EVENTS and (name := coverage.find_uncovered_file(event, arguments)):
-            remedy = f"add it to pipeline.{stage_name}.files"
-            channel.send_message(
-                ProcessError(f"the function loads {name}, {UNCOVERED_CODE_MESSAGE}; {remedy}")
-            )
-            threading.Event().wait()
-
-    job_prefix = f"{os.path.dirname(os.getcwd())}/"
-    coverage = replace(coverage, exempt_prefixes=(*coverage.exempt_prefixes, job_prefix))
-    sys.addaudithook(check_event)
 
 
 class _CallMeter:
@@ -290,8 +265,9 @@ class _Server(JobHooks):
         is_reusable = self._workspace.is_reusable and not cause and not has_imported_pandas
         if self._isolates_calls or not (is_reusable or self._is_shared):
             self._import_state.flush_files()
-        if self._workspace.is_signal_suspected:
-            self._channel.send_message(SignalledFunctionError(SIGNALLED_FUNCTION_MESSAGE))
-        else:
-            batch = ReplyBatch(replies, resident_bytes, is_reusable, cause, has_imported_pandas)
-            self._channel.send_message(batch)
+        workspace = self._workspace
+        signal_state = workspace.has_subprocess, workspace.has_sigterm
+        workspace.has_subprocess = workspace.has_sigterm = False
+        self._channel.send_message(
+            ReplyBatch(replies, resident_bytes, is_reusable, cause, has_imported_pandas, *signal_state)
+        )

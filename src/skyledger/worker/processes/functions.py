@@ -6,7 +6,7 @@ import itertools
 import logging
 import socket
 import sys
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
@@ -14,14 +14,18 @@ from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.loader import FunctionStage, Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import Resources
+from skyledger.software.observations import Observation, merge_observations
 from skyledger.system.errors import find_first_error
 from skyledger.worker.calls import ResultsCallback
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
+from skyledger.worker.observers import Layers, attach_observations, get_tracing_context, list_input_paths
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
+from skyledger.worker.processes.launches import Report
 from skyledger.worker.processes.output_memory import check_output_size
 from skyledger.worker.processes.replies import Reply
+from skyledger.worker.processes.signals import build_sigterm_error, check_outside_signals
 from skyledger.worker.processes.space import SpaceMonitor
 from skyledger.worker.processes.timeouts import JobTimeout, limit_running_time
 from skyledger.worker.processes.workspace import SharedWorkspaceError
@@ -32,6 +36,7 @@ logger = logging.getLogger(__name__)
 MAX_LEAKED_BYTES = 512 << 20
 MAX_LEAKED_SHARE = 0.1  # A fraction of the process's memory limit, if there is one.
 MAX_REQUESTS_PER_WRITE = 32
+_NO_FACTS = Observation({})
 
 # Waits until outputs of the given size may be loaded, and counts them while they are.
 ReserveCapacity = Callable[[int], AbstractAsyncContextManager[object]]
@@ -80,7 +85,17 @@ class FunctionProcess:
         self.is_open = True
         self.is_reusable = True
         self.job_count = 0  # The total over the process's calls so far.
+        # What its server, its import and its jobs have read. The last starts anew with each isolated call.
+        self.layers: Layers = ()
+        self.failure_hint = ""
         self._context = context
+        self._tracing_context = get_tracing_context(key.pipeline, key.stage_name)
+        stage = key.pipeline.stages[key.stage_name]
+        assert isinstance(stage, FunctionStage)
+        self._isolates_calls = not (
+            stage.config.shares_module_state or key.is_shared or stage.can_run_in_worker
+        )
+        self._signal_names: list[str] = []  # Those from outside since the last reply.
         self._config = key.pipeline.stages[key.stage_name].config
         self._stage_id = key.pipeline.spec.version, key.stage_name
         self._on_idle = on_idle
@@ -107,6 +122,8 @@ class FunctionProcess:
         call_id, unfinished = next(self._call_ids), asyncio.Future[list[IntArray]]()
         self._calls[call_id] = _PendingCall(check_reply, on_results, unfinished)
         self.job_count += len(batch)
+        if self._isolates_calls and self.layers:
+            self.layers = (*self.layers[:-1], _NO_FACTS)
         self._requests.put_nowait(Request(call_id, batch))
         try:
             return await unfinished
@@ -137,10 +154,31 @@ class FunctionProcess:
             self._context.fork_server.open_child(name, resources, program)
         )
         child_channel.close()
-        child.start_program([], self._config.max_file_bytes, is_shared=self.key.is_shared)
+        child.start_program(
+            [], self._config.max_file_bytes, is_shared=self.key.is_shared, context=self._tracing_context
+        )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange_messages(child, AsyncChannel(channel), tasks))
-            raise child.build_exit_error(await child.wait_for_exit(), child.log.take_text())
+            outcome, log = await child.wait_for_exit(), child.log.take_text()
+            if outcome.report and not outcome.has_exceeded_memory:
+                self._add_report(child, outcome.report)
+                check_outside_signals(self._signal_names, child.name, log)
+            raise child.build_exit_error(outcome, log)
+
+    def _add_report(self, child: ChildProcess, report: Report) -> None:
+        assert child.server is not None
+        if self.layers:
+            self.layers = (*self.layers[:-1], merge_observations(self.layers[-1], report.observation))
+        else:
+            self.layers = (child.server.observation, report.observation, _NO_FACTS)
+        self._signal_names += report.outside_signals
+        self.failure_hint = report.failure_hint
+
+    async def _request_report(
+        self, child: ChildProcess, *, ends_job: bool, paths: Sequence[str] = ()
+    ) -> None:
+        if self._tracing_context:
+            self._add_report(child, await child.request_report(ends_job=ends_job, ignored_paths=paths))
 
     async def _exchange_messages(
         self, child: ChildProcess, channel: AsyncChannel, tasks: asyncio.TaskGroup
@@ -149,42 +187,53 @@ class FunctionProcess:
         try:
             async with limit_running_time(IMPORT_TIMEOUT_S), _block_on_disconnect():
                 pipeline, name, _, is_shared = self.key
-                coverage = pipeline.coverages.get(name)
-                setup = Setup(name, config, is_shared, pipeline.uses_debugger, coverage=coverage)
-                stage = pipeline.stages[name]
-                assert isinstance(stage, FunctionStage)
-                if not (config.shares_module_state or is_shared or stage.can_run_in_worker):
-                    imports_pandas = self._stage_id in self._context.pandas_stages
-                    setup = setup._replace(isolates_calls=True, imports_pandas=imports_pandas)
-                await channel.send_message(setup)
+                imports_pandas = self._isolates_calls and self._stage_id in self._context.pandas_stages
+                await channel.send_message(
+                    Setup(
+                        name,
+                        config,
+                        is_shared,
+                        pipeline.uses_debugger,
+                        isolates_calls=self._isolates_calls,
+                        imports_pandas=imports_pandas,
+                    )
+                )
                 await channel.wait_for_message()
-                if isinstance(reply := await channel.read_message(), ProcessError):
-                    raise reply
+                await channel.read_message()
+                await self._request_report(child, ends_job=False)
             limit = f"timeout_s = {config.timeout_s or 0:g}"
             async with limit_running_time(None) as timeout, _block_on_disconnect():
-                tasks.create_task(self._send_requests(channel, timeout))
+                tasks.create_task(self._send_requests(child, channel, timeout))
                 while True:
                     await self._receive_replies(child, channel, timeout)
         except TimeoutError:
             raise child.build_error(await child.describe_timeout(limit), child.log.take_text()) from None
 
-    async def _send_requests(self, channel: AsyncChannel, timeout: JobTimeout) -> None:
+    async def _send_requests(self, child: ChildProcess, channel: AsyncChannel, timeout: JobTimeout) -> None:
         while True:
             requests = [await self._requests.get()]
             while not self._requests.empty() and len(requests) < MAX_REQUESTS_PER_WRITE:
                 requests.append(self._requests.get_nowait())
             timeout.restart(self._config.timeout_s)
+            if self._tracing_context and (paths := self._list_input_paths(requests)):
+                await self._request_report(child, ends_job=False, paths=paths)
             await channel.send_message(requests)
             del requests  # A request keeps the file of its inputs open.
+
+    def _list_input_paths(self, requests: list[Request]) -> list[str]:
+        return [path for _, batch in requests if batch for path in list_input_paths(self._config, batch)]
 
     async def _receive_replies(self, child: ChildProcess, channel: AsyncChannel, timeout: JobTimeout) -> None:
         byte_count = await channel.wait_for_message()
         timeout.restart(None)
         async with self._context.reserve_capacity(byte_count):
             check_output_size(byte_count)
-            if isinstance(batch := await channel.read_message(), SharedWorkspaceError | ProcessError):
+            if isinstance(batch := await channel.read_message(), SharedWorkspaceError):
                 raise batch
             sys.stderr.write(log := child.log.take_text())
+            is_last_reply = not self.key.is_shared and batch.replies[-1].unfinished is not None
+            await self._request_report(child, ends_job=is_last_reply)
+            self._check_signals(child, batch, log)
             if batch.import_cause:
                 self._record_import_cause(batch.import_cause)
             if batch.has_imported_pandas:
@@ -192,6 +241,17 @@ class FunctionProcess:
             for reply in batch.replies:
                 if call := self._calls.get(reply.call_id):
                     await self._accept_reply(call, reply, batch, log)
+
+    def _check_signals(self, child: ChildProcess, batch: ReplyBatch, log: str) -> None:
+        """A function without subprocesses ignores SIGTERM, so that its success counts during a drain."""
+        names, self._signal_names = self._signal_names, []
+        has_error = any(
+            item.results and item.results.failures | item.results.exclusions for item in batch.replies
+        )
+        if batch.has_subprocess or has_error:
+            check_outside_signals(names, child.name, log)
+        if batch.has_subprocess and batch.has_sigterm and not self._tracing_context:
+            raise build_sigterm_error(child.name, log)
 
     async def _accept_reply(self, call: _PendingCall, reply: Reply, batch: ReplyBatch, log: str) -> None:
         try:
@@ -210,7 +270,7 @@ class FunctionProcess:
                 self._on_idle(self)
         if reply.results is not None:
             reply.results.log = log if reply.results.failures else ""
-            call.on_results(reply.results)
+            call.on_results(attach_observations(reply.results, self.layers, self.failure_hint))
 
     def _record_import_cause(self, cause: str) -> None:
         if self._stage_id not in self._context.reimported_stages:

@@ -24,7 +24,7 @@ import numpy.random
 import pyarrow as pa
 import pyarrow.csv
 
-from skyledger.worker.processes.supervisor import fork_process
+from skyledger.worker.processes.forks import fork_process
 
 THREAD_EXIT_TIMEOUT_S = 0.2
 THREAD_CHECK_INTERVAL_S = 0.002

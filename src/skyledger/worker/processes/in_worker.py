@@ -16,7 +16,6 @@ from contextvars import ContextVar
 from functools import cache, partial
 from typing import Any
 
-from skyledger.pipeline.coverage import LOADING_EVENTS
 from skyledger.pipeline.loader import FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import SYNTHETIC_MODULE
@@ -55,11 +54,7 @@ class LoopGuard:
 
     def allows_stage(self, group: JobGroup) -> bool:
         stage = group.stage
-        if (
-            group.pipeline.has_outdated_imports
-            or not isinstance(stage, FunctionStage)
-            or stage.function is None
-        ):
+        if not isinstance(stage, FunctionStage) or stage.function is None:
             return False
         is_refused = (group.pipeline.spec.version, group.batch.stage_name) in self._refused_stages
         return self._is_enabled and stage.can_run_in_worker and not is_refused
@@ -158,11 +153,6 @@ def _install_hooks(loop: asyncio.AbstractEventLoop) -> None:
 
 
 def _check_event(event: str, arguments: tuple[Any, ...]) -> None:
-    if event in LOADING_EVENTS and event not in _PROCESS_EVENTS and (call := _running_call.get()):
-        coverage = call.group.pipeline.coverages.get(call.group.batch.stage_name)
-        if coverage and (name := coverage.find_uncovered_file(event, arguments)):
-            call.refuse_call(f"loaded {name}")
-            raise PermissionError(errno.EPERM, f"code_digest does not cover {name}")
     if event in _REFUSED_EVENTS and (call := _running_call.get()):
         is_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR | os.O_CREAT)
         is_descriptor = event == "open" and isinstance(arguments[0], int)

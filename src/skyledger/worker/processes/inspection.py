@@ -54,7 +54,7 @@ async def inspect_function(pipeline: Pipeline, name: str, fork_server: ForkServe
                 child_channel.close()
                 # A job whose import exceeds the limit runs again with more memory.
                 child.start_program([], config.max_file_bytes, limits_memory=False)
-                setup = Setup(name, config, is_inspection=True, coverage=pipeline.coverages.get(name))
+                setup = Setup(name, config, is_inspection=True)
                 return await _request_stage(child, AsyncChannel(channel), setup)
         except (InfrastructureError, OSError) as error:
             raise InputError(f"{subject} has no child process under TMPDIR: {error}") from error

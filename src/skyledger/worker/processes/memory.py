@@ -16,9 +16,9 @@ _SHARED_MAPPING_SIZE = re.compile(
 _OOM_KILL_COUNT = re.compile(rb"oom_kill (\d+)")
 
 
-def do_descendants_exceed(pid: int, limit_bytes: int, exempt_pid: int) -> bool:
+def do_descendants_exceed(pid: int, limit_bytes: int) -> bool:
     """Resident sizes are cheap to read, but count inputs, and count a page again in each fork."""
-    pids = set(list_descendants(pid)) - {exempt_pid}
+    pids = list_descendants(pid)
     return all(sum(map(read, pids)) > limit_bytes for read in (_read_upper_bound, _read_proportional_bytes))
 
 

@@ -8,23 +8,24 @@ import contextlib
 import gc
 import importlib
 import os
+import pickle
 import re
 import signal
 import sys
 import sysconfig
 import tempfile
-from collections.abc import Callable
 from functools import cache, partial
 from itertools import filterfalse
 from pathlib import Path, PurePath
 from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
-from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.python_source import parse_source
+from skyledger.worker.processes.fork_server import MAX_MESSAGE_BYTES, prepare_server, serve_requests
+from skyledger.worker.processes.forks import fork_process, has_children
 from skyledger.worker.processes.function_server import serve_calls
 from skyledger.worker.processes.import_state import is_generator_type, read_global_generators
-from skyledger.worker.processes.supervisor import Program, fork_process, has_children
+from skyledger.worker.processes.tracing import JOB_DIRECTORY_PREFIX, leave_tracer
 
 _LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
 # Compiled code may keep TMPDIR where `_holds_text` cannot see it. In a child, this names its own directory.
@@ -34,41 +35,39 @@ _INERT_STATEMENTS = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | a
 _INERT_OPERANDS = ast.Constant | ast.Name | ast.Tuple | ast.List | ast.Dict | ast.alias | ast.arg
 
 
-def list_own_packages(spec: PipelineSpec, stage_name: str) -> frozenset[str]:
-    """Return the top-level names of the pipeline's modules, which may be installed like libraries."""
-    names = (spec.stages[stage_name].module_name, *spec.imported_modules)
-    return frozenset(name.partition(".")[0] for name in names)
+def main() -> None:
+    """The first message is a `Preload`, and the last argument is the id of this process's tracer."""
+    prepare_server()
+    preload: Preload = pickle.loads(os.read(sys.stdin.fileno(), MAX_MESSAGE_BYTES))
+    preload.run_server(int(sys.argv.pop()))
+    os._exit(0)
 
 
 class Preload(NamedTuple):
     module_name: str
-    own_packages: frozenset[str]  # From `list_own_packages`.
     parent_directory: str
     timeout_s: float
     is_enabled: bool  # A stage with only one child would only start later.
 
-    def run_server(self, descriptor: int, serve_requests: Callable[[Program], None]) -> None:
+    def run_server(self, tracer_pid: int) -> None:
         def serve_with_libraries() -> None:
-            with tempfile.TemporaryDirectory(prefix="skyledger-import-", dir=self.parent_directory) as path:
+            with tempfile.TemporaryDirectory(prefix=JOB_DIRECTORY_PREFIX, dir=self.parent_directory) as path:
                 os.chdir(path)
                 os.environ["TMPDIR"], tempfile.tempdir = _IMPORT_TMPDIR, None
                 can_share = _import_libraries(self._list_libraries(), Path(path).name)
             os.chdir("/")
             if can_share:
-                gc.freeze()
+                leave_tracer(tracer_pid)
                 serve_requests(serve_calls)
             else:
                 print(f"each child imports the libraries of {self.module_name} itself", file=sys.stderr)
 
-        os.dup2(descriptor, sys.stdin.fileno())
-        os.close(descriptor)
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        gc.freeze()  # A collection in a child would otherwise copy the pages of every imported object.
         if self.is_enabled:
             # `multiprocessing` records the working directory on import, which is harmless.
             importlib.import_module("multiprocessing")
             gc.freeze()
             os.waitpid(fork_process(serve_with_libraries), 0)
+        leave_tracer(tracer_pid)
         serve_requests(serve_calls)  # The call returns at once if the socket has closed meanwhile.
 
     def _list_libraries(self) -> list[str]:
@@ -79,7 +78,7 @@ class Preload(NamedTuple):
         """
 
         def is_library(name: str, path: object) -> bool:
-            return name.partition(".")[0] not in self.own_packages and bool(_LIBRARY_PATH.search(str(path)))
+            return name.partition(".")[0] != own_package and bool(_LIBRARY_PATH.search(str(path)))
 
         def end_list() -> None:
             sys.settrace(None)
@@ -119,6 +118,7 @@ class Preload(NamedTuple):
                     print("pandas", file=file, flush=True)
             os._exit(0)
 
+        own_package = self.module_name.partition(".")[0]  # It may be installed like a library.
         known_names, started_names = set(sys.modules), list[str]()
         finder: Any = SimpleNamespace(find_spec=lambda name, *_: started_names.append(name))
         namespaces: dict[str, dict[str, Any]] = {}  # The globals of each traced module, by its path.

@@ -1,17 +1,17 @@
-"""The parent of a job's processes. It outlives a killed worker, to kill them and remove their directory.
+"""The parent and the tracer of a job's processes. It outlives a killed worker, to clean up after them.
 
-`fork_server` starts one for each child. It has a socket to the worker, with a JSON line per message:
+`fork_server` starts one for each child. It has a socket to the worker, with the messages of `launches`:
 
 1. It sends its pid and the path of a new directory, in which the worker then writes the job's inputs.
 2. It receives a `Launch`, and starts the program with its own stdin, stdout and stderr.
-3. When the program exits or exceeds its memory, it kills the remaining descendants and sends an `Exit`.
+3. It answers each `ReportRequest` with a `Report`.
+4. When the program exits or exceeds its memory, it kills the remaining descendants and sends an `Exit`.
    After a success, it first waits for those that write an output.
-4. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
+5. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
 """
 
 import contextlib
 import ctypes
-import json
 import math
 import mmap
 import os
@@ -19,54 +19,38 @@ import resource
 import select
 import signal
 import socket
-import sys
+import struct
 import tempfile
 import time
-import traceback
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
 
+from skyledger.software.tracer import WAIT_FLAGS
+from skyledger.system.errors import InfrastructureError
 from skyledger.system.file_versions import FileSnapshot
+from skyledger.system.process import exit_with_parent
 from skyledger.system.procfs import maximize_oom_score
+from skyledger.worker.processes.forks import adopt_orphans, fork_process, has_children, kill_descendants
 from skyledger.worker.processes.group_guard import GroupGuard
-from skyledger.worker.processes.group_signals import GroupObserver
+from skyledger.worker.processes.launches import Exit, Launch, ReportRequest, encode_frame, receive_frame
 from skyledger.worker.processes.memory import do_descendants_exceed
+from skyledger.worker.processes.tracing import JOB_DIRECTORY_PREFIX, TracedProgram
 from skyledger.worker.processes.writers import find_open_output
 
 SCRATCH_NAME = "scratch"
-EXEC_FAILURE_EXIT_CODE = 127
 MEMORY_CHECK_INTERVAL_S = 0.05
 WRITER_START_TIMEOUT_S = 0.2  # A background process has this long to open an output,
 WRITER_TIMEOUT_S = 10.0  # and this long to close it.
 WRITER_CHECK_INTERVAL_S = 0.01
+MAX_STATUS_BATCH = 64  # Busy tracees must not delay the worker's messages or the memory check.
 MAX_TMPDIR_BYTES = 64  # A socket's path has at most 107 bytes, and `multiprocessing` appends 32 to TMPDIR.
 # A batch system signals every process of a pilot, and this one must still clean up.
 IGNORED_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
-_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
-_prctl = ctypes.CDLL(None).prctl
+_SIGCHLD_SET = struct.pack("Q120x", 1 << signal.SIGCHLD - 1)
+_signalfd = ctypes.CDLL(None, use_errno=True).signalfd
 
 # Runs in the new process, with the arguments and the further descriptors from the worker.
 Program = Callable[[list[str], list[int]], None]
-
-
-class Launch(NamedTuple):
-    arguments: list[str]
-    environment: dict[str, str]  # Added to the worker's.
-    max_file_bytes: int
-    max_memory_bytes: int  # The limit for all launched processes together. 0 means unlimited.
-    # Linux's autogroup scheduling gives each session an equal share of the CPU. A shared child must not
-    # get one, because its many calls would then starve its worker and the machine's other nodes.
-    starts_session: bool = True
-    output_names: Sequence[str] = ()  # A command's output files, in its working directory.
-
-
-class Exit(NamedTuple):
-    code: int  # The exit code, or the negated number of the signal that ended the process.
-    peak_memory_mib: int = 0  # The largest resident set of the program, or of a process that it waited for.
-    has_exceeded_memory: bool = False
-    was_signalled: bool = False  # The value of `SignalFlag`.
-    unfinished_output: str = ""  # One of `output_names` whose writer was killed.
 
 
 class SignalFlag:
@@ -89,37 +73,7 @@ class SignalFlag:
         return bool(cls._memory[0])
 
 
-def fork_process(run: Callable[[], object]) -> int:
-    """Return the id of a new process, which exits when `run` ends."""
-    if pid := os.fork():
-        return pid
-    try:
-        run()
-    except (OSError, ValueError) as error:
-        print(f"cannot start the program: {error}", file=sys.stderr)
-    except BaseException:
-        traceback.print_exc()
-    finally:
-        os._exit(EXEC_FAILURE_EXIT_CODE)
-
-
-def adopt_orphans() -> None:
-    """Make orphaned descendants children of this process."""
-    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
-
-
-def has_children() -> bool:
-    try:
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-    except ChildProcessError:
-        return False
-    return True
-
-
 def supervise_program(program: Program, parent_directory: str, descriptors: list[int]) -> None:
-    def send_message(value: object) -> None:
-        connection.sendall(json.dumps(value).encode() + b"\n")
-
     def run_program(launch: Launch) -> None:
         connection.close()
         _prepare_process(launch)
@@ -132,36 +86,38 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
     os.setpgrp()
     adopt_orphans()
     SignalFlag.install_handlers()
-    GroupObserver.allocate_pid()
-    signal.signal(signal.SIGCHLD, lambda *_: None)
-    with tempfile.TemporaryDirectory(prefix="skyledger-job-", dir=parent_directory) as directory:
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    with (
+        tempfile.TemporaryDirectory(prefix=JOB_DIRECTORY_PREFIX, dir=parent_directory) as directory,
+        contextlib.suppress(ConnectionError),
+    ):
         os.mkdir(scratch_directory := os.path.join(directory, SCRATCH_NAME))
         os.chdir(scratch_directory)
-        send_message((os.getpid(), directory))
-        with connection.makefile("rb") as reader:
-            if not (line := reader.readline()):
-                return
-        launch = Launch(*json.loads(line))
-        pid = fork_process(partial(run_program, launch))
-        guard = GroupGuard(pid)
-        for descriptor in descriptors[4:]:  # The worker then sees them close when the program exits.
-            os.close(descriptor)
+        connection.sendall(encode_frame((os.getpid(), directory)))
+        if not (launch := receive_frame(connection)):
+            return
+        reply: Exit | InfrastructureError
         try:
-            outcome = _wait_for_exit(pid, launch.max_memory_bytes, connection, guard)
-            if outcome and outcome.code == 0 and launch.output_names:
-                outcome = outcome._replace(unfinished_output=_finish_writers(launch.output_names, connection))
+            monitor = _Monitor(partial(run_program, launch), launch, parent_directory, connection)
+            for descriptor in descriptors[4:]:  # The worker then sees them close when the program exits.
+                os.close(descriptor)
+            reply = monitor.wait_for_exit()
+        except ConnectionError:
+            return
+        except OSError as error:
+            reply = InfrastructureError(f"cannot start or trace a job's process: {error}")
         finally:
-            GroupObserver.stop_process()
-            _kill_descendants()
-        send_message(outcome and outcome._replace(was_signalled=SignalFlag.is_set()))
-        connection.recv(1)
+            kill_descendants()
+        connection.sendall(encode_frame(reply))
+        while receive_frame(connection):
+            pass
 
 
 def _prepare_process(launch: Launch) -> None:
     # The program's signals to its own process group must not reach the supervisor.
     (os.setsid if launch.starts_session else os.setpgrp)()
-    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    for signal_number in (signal.SIGCHLD, *IGNORED_SIGNALS):
+    exit_with_parent()
+    for signal_number in IGNORED_SIGNALS:
         signal.signal(signal_number, signal.SIG_DFL)
     # A core file would be deleted with the directory. A job may raise this soft limit.
     resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
@@ -171,72 +127,110 @@ def _prepare_process(launch: Launch) -> None:
     maximize_oom_score()
     is_short = len(os.getcwdb()) <= MAX_TMPDIR_BYTES
     tempfile.tempdir = os.getcwd() if is_short else f"/proc/{os.getppid()}/cwd"
+    if launch.arguments:
+        os.environ.clear()
     os.environ.update(launch.environment, TMPDIR=tempfile.tempdir, PWD=os.getcwd())
 
 
-def _wait_for_exit(
-    pid: int, max_memory_bytes: int, connection: socket.socket, guard: GroupGuard
-) -> Exit | None:
-    """Return None if the socket closes first."""
-    signal_reader, signal_writer = os.pipe2(os.O_NONBLOCK)
-    signal.set_wakeup_fd(signal_writer, warn_on_full_buffer=False)
-    while True:
-        exited_pid, status, usage = os.wait4(-1, os.WNOHANG)
-        if exited_pid == pid:
-            return Exit(os.waitstatus_to_exitcode(status), usage.ru_maxrss >> 10)
-        if max_memory_bytes and do_descendants_exceed(os.getpid(), max_memory_bytes, GroupObserver.get_pid()):
-            return Exit(-signal.SIGKILL, has_exceeded_memory=True)
-        interval_s = min(guard.update_groups(), MEMORY_CHECK_INTERVAL_S if max_memory_bytes else math.inf)
-        readable, _, _ = select.select(
-            [connection.fileno(), signal_reader], [], [], 0 if exited_pid else interval_s
+class _Monitor:
+    """Starts the program, and handles the events of its processes and the worker's requests."""
+
+    def __init__(
+        self, run: Callable[[], None], launch: Launch, parent_directory: str, connection: socket.socket
+    ) -> None:
+        self._launch, self._connection = launch, connection
+        self._traced = TracedProgram(run, launch.context, parent_directory) if launch.context else None
+        self._pid = self._traced.pid if self._traced else fork_process(run)
+        if self._traced:
+            self._traced.recorder.ignore_paths(launch.ignored_paths)
+        # When a tracer ends, the kernel kills all its tracees.
+        self._guard = None if self._traced else GroupGuard(self._pid)
+        self._outcome: Exit | None = None
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+        if (descriptor := _signalfd(-1, _SIGCHLD_SET, os.O_CLOEXEC)) < 0:
+            raise OSError(ctypes.get_errno(), "signalfd failed")
+        self._signal_descriptor = descriptor
+        self._poller = select.poll()
+        self._poller.register(descriptor, select.POLLIN)
+        self._poller.register(connection, select.POLLIN)
+
+    def wait_for_exit(self) -> Exit:
+        """Raises `ConnectionError` if the socket closes first."""
+        limit_bytes = self._launch.max_memory_bytes
+        try:
+            while not self._outcome:
+                if limit_bytes and do_descendants_exceed(os.getpid(), limit_bytes):
+                    self._outcome = Exit(-signal.SIGKILL, has_exceeded_memory=True)
+                else:
+                    scan_s = self._guard.update_groups() if self._guard else math.inf
+                    self._handle_events(min(scan_s, MEMORY_CHECK_INTERVAL_S if limit_bytes else math.inf))
+        except ConnectionError:
+            if not self._outcome:
+                os.kill(
+                    self._pid, signal.SIGKILL
+                )  # Usually the only descendant, which saves a scan of /proc.
+                while os.waitpid(-1, WAIT_FLAGS)[0] != self._pid:
+                    pass
+            raise
+        is_success = self._outcome.code == 0
+        unfinished_output = self._finish_writers() if is_success and self._launch.output_names else ""
+        report = self._traced.take_report(ends_job=True) if self._traced else None
+        return self._outcome._replace(
+            unfinished_output=unfinished_output, report=report, was_signalled=SignalFlag.is_set()
         )
-        if connection.fileno() in readable:
-            os.kill(pid, signal.SIGKILL)  # Usually the only descendant, which saves a scan of /proc.
-            os.waitpid(pid, 0)
-            return None
-        with contextlib.suppress(BlockingIOError):
-            os.read(signal_reader, select.PIPE_BUF)
 
-
-def _finish_writers(output_names: Sequence[str], connection: socket.socket) -> str:
-    """Kill all descendants once they have closed the outputs. Return an output that may be truncated."""
-    started_at = time.monotonic()
-    while _reap_child():
-        snapshot, open_name = FileSnapshot(output_names), find_open_output(output_names)
-        is_overdue = time.monotonic() - started_at > (
-            WRITER_TIMEOUT_S if open_name else WRITER_START_TIMEOUT_S
-        )
-        if is_overdue and not open_name and snapshot.find_changed_path():  # A writer has just finished.
-            is_overdue = time.monotonic() - started_at > WRITER_TIMEOUT_S
-        if is_overdue or select.select([connection], [], [], WRITER_CHECK_INTERVAL_S)[0]:
-            _kill_descendants()
-            return open_name or snapshot.find_changed_path() or ""
-    return ""
-
-
-def _reap_child() -> bool:
-    """Return whether another child remains."""
-    with contextlib.suppress(ChildProcessError):
-        os.waitpid(-1, os.WNOHANG)
-    return has_children()
-
-
-def _kill_descendants() -> None:
-    """Kill one generation at a time. Killing whole groups also stops processes that fork continuously."""
-    with contextlib.suppress(ChildProcessError):
+    def _handle_events(self, duration_s: float) -> None:
+        """Return after `duration_s`, or earlier if the program or the last descendant exits."""
+        deadline, outcome = time.monotonic() + duration_s, self._outcome
         while True:
-            if os.waitpid(-1, os.WNOHANG)[0] == 0:
-                for group in _list_child_groups():
-                    with contextlib.suppress(ProcessLookupError):
-                        os.killpg(group, signal.SIGKILL)
-                select.select([], [], [], 0.005)
+            try:
+                is_busy = self._handle_statuses()
+            except ChildProcessError:
+                return
+            if self._outcome is not outcome:
+                return
+            remaining_s = max(deadline - time.monotonic(), 0)
+            timeout_ms = 0 if is_busy else None if math.isinf(remaining_s) else 1000 * remaining_s
+            for descriptor, _ in self._poller.poll(timeout_ms):
+                if descriptor == self._signal_descriptor:
+                    os.read(descriptor, select.PIPE_BUF)
+                else:
+                    self._answer_request(receive_frame(self._connection))
+            if not remaining_s:
+                return
 
+    def _handle_statuses(self) -> bool:
+        """Return whether further ones may be waiting. Raises `ChildProcessError` if no process is left."""
+        for _ in range(MAX_STATUS_BATCH):
+            pid, status, usage = os.wait4(-1, os.WNOHANG | WAIT_FLAGS)
+            if not pid:
+                return False
+            if self._traced:
+                self._traced.tracer.handle_status(pid, status)
+            if pid == self._pid and not os.WIFSTOPPED(status) and not self._outcome:
+                self._outcome = Exit(os.waitstatus_to_exitcode(status), usage.ru_maxrss >> 10)
+        return True
 
-def _list_child_groups() -> set[int]:
-    groups = set()
-    for name in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError, ValueError), open(f"/proc/{name}/stat", "rb") as file:
-            parent, group = map(int, file.read().rpartition(b")")[2].split()[1:3])
-            if parent == os.getpid():
-                groups.add(group)
-    return groups - {os.getpgrp()}  # A new child is in this group until `_prepare_process`.
+    def _answer_request(self, request: ReportRequest | None) -> None:
+        if request is None:
+            raise ConnectionResetError
+        assert self._traced is not None
+        report = self._traced.take_report(ends_job=request.ends_job)
+        self._traced.recorder.ignore_paths(request.ignored_paths)
+        self._connection.sendall(encode_frame(report))
+
+    def _finish_writers(self) -> str:
+        """Kill all descendants once they have closed the outputs. Return an output that may be truncated."""
+        started_at, output_names = time.monotonic(), self._launch.output_names
+        while has_children():
+            snapshot, open_name = FileSnapshot(output_names), find_open_output(output_names)
+            is_overdue = time.monotonic() - started_at > (
+                WRITER_TIMEOUT_S if open_name else WRITER_START_TIMEOUT_S
+            )
+            if is_overdue and not open_name and snapshot.find_changed_path():  # A writer has just finished.
+                is_overdue = time.monotonic() - started_at > WRITER_TIMEOUT_S
+            if is_overdue:
+                kill_descendants()
+                return open_name or snapshot.find_changed_path() or ""
+            self._handle_events(WRITER_CHECK_INTERVAL_S)
+        return ""

@@ -9,31 +9,20 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable
-from functools import partial, wraps
-from typing import Any
 
-from skyledger.worker.failures import InfrastructureError, ProcessError
-from skyledger.worker.processes.group_signals import GroupObserver
+from skyledger.worker.failures import InfrastructureError
+from skyledger.worker.processes.forks import adopt_orphans, has_children
 from skyledger.worker.processes.space import check_free_space
-from skyledger.worker.processes.supervisor import SignalFlag, adopt_orphans, has_children
+from skyledger.worker.processes.supervisor import SignalFlag
 
 # An executor's thread sets its result shortly before it becomes idle.
 THREAD_CHECK_COUNT = 20
 THREAD_CHECK_INTERVAL_S = 0.0002
-SIGNALLED_FUNCTION_MESSAGE = (
-    "SIGTERM reached the function's process, so its subprocesses' output may be partial; if a script "
-    "runs `kill 0`, start it with start_new_session=True or `setsid -w`"
-)
 _EXECUTOR_LOOP = concurrent.futures.thread._worker.__code__
 
 
 class SharedWorkspaceError(Exception):
     """A function used its directory or started a process, so its calls cannot share one child."""
-
-
-class SignalledFunctionError(ProcessError):
-    """SIGTERM reached a function with subprocesses, but not its supervisor. The sender is unknown."""
 
 
 def read_process_settings() -> list[object]:
@@ -62,7 +51,6 @@ class Workspace:
     """Create it before the pipeline is imported, and call `start_calls` afterwards."""
 
     def __init__(self) -> None:
-        GroupObserver.start_process()  # Before this process adopts orphans.
         adopt_orphans()
         self._directory = os.getcwd()
         self._mode, self._umask = os.stat(".").st_mode, 0
@@ -70,8 +58,8 @@ class Workspace:
         self._worker_tmpdir = os.path.dirname(os.path.dirname(self._directory))
         self._reset_at_ns = 0  # The directory's change time after `_reset_times`.
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)  # Before the current job.
-        self._has_signal = False
-        self.is_signal_suspected = False  # Whether a `SignalledFunctionError` must replace all replies.
+        self.has_sigterm = False
+        self.has_subprocess = False  # Whether a job has had one since the last reply.
         self.is_reusable = True
 
     def start_calls(self) -> None:
@@ -106,32 +94,16 @@ class Workspace:
     def is_untouched(self) -> bool:
         return self.is_reusable and self._is_directory_unused() and not has_children()
 
-    def watch_termination_signal(self) -> None:
-        """Record a SIGTERM to this pid, which `GroupObserver` misses, under any Python handler."""
-        set_handler = signal.signal
-
-        @wraps(set_handler)  # A process pool pickles `signal.signal` by name.
-        def set_recording_handler(signalnum: int, handler: Any) -> Any:
-            is_recording = getattr(handler, "func", None) == self._record_signal
-            if signalnum == signal.SIGTERM and callable(handler) and not is_recording:
-                handler = partial(self._record_signal, handler)
-            return set_handler(signalnum, handler)
-
-        signal.signal = set_recording_handler
-        signal.signal(signal.SIGTERM, lambda *_: None)
-
-    def _record_signal(self, handler: Callable[..., object], *arguments: object) -> None:
-        self._has_signal = True
-        handler(*arguments)
+    def record_sigterm(self, *_: object) -> None:
+        self.has_sigterm = True
 
     def check_faults(self) -> None:
         """Raise `InfrastructureError` if the job may have ignored a failed write, or a terminated process."""
-        has_subprocess = has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
-        if has_subprocess and (SignalFlag.is_set() or self._has_signal or GroupObserver.has_sigterm()):
-            self.is_reusable = False
+        if has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage:
+            self.has_subprocess = True
             if SignalFlag.is_set():
+                self.is_reusable = False
                 raise InfrastructureError("a termination signal reached the processes of a job")
-            self.is_signal_suspected = True
         if not self._is_directory_unused():
             check_free_space(self._worker_tmpdir)
 

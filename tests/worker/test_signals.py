@@ -1,0 +1,151 @@
+"""R20: a signal from outside a job discards its attempt. A job answers for the signals that it sends."""
+
+import os
+import select
+import signal
+
+import pytest
+import uvloop
+
+from tests.worker.site import IMAGE_BLOCK, wait_until
+from tests.worker.test_isolation import assert_jobs_succeed, build_command_keys, run_jobs
+
+pytestmark = pytest.mark.slow
+
+parametrize_kinds = pytest.mark.parametrize("kind", ["def", "async def", "command"])
+
+
+@pytest.fixture
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("markers")
+
+
+@pytest.fixture
+def install_script(install_function, directory):
+    """The job ignores the exit code of `script`, whose stdout is its image."""
+
+    def install(kind, script, header="", **keys):
+        (directory / "step.sh").write_text(script)
+        command = f"sh {directory}/step.sh > image"
+        keys |= build_command_keys(f"{command} || true") if kind == "command" else {}
+        body = f"os.system('exec {command}'); return {{'image': pathlib.Path('image'), 'mask': b''}}"
+        definition = kind.replace("command", "def")
+        return install_function(body, definition, header, unchecked_inputs=(str(directory),), **keys)
+
+    return install
+
+
+def read_images(site):
+    return b"".join(site.files[pack] for completion in site.completions for pack in completion.packs)
+
+
+def build_step(directory, run_count=1):
+    """The first `run_count` runs report their pid and their parent's, and wait amid the output."""
+    return f"""printf 'first half,'; echo $$ $PPID >> {directory}/pids
+        [ $(wc -l < {directory}/pids) -gt {run_count} ] || exec sleep 60; printf 'second half'"""
+
+
+def signal_steps(site, directory, send_signal, run_count=1):
+    async def run_lease():
+        async with site.start_worker(1):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            for run in range(run_count):
+                await wait_until(lambda run=run: path.read_text().count("\n") > run)
+                pid, parent_pid = map(int, path.read_text().splitlines()[run].split())
+                await wait_until(lambda pid=pid: os.readlink(f"/proc/{pid}/exe").endswith("sleep"))
+                send_signal(pid, parent_pid)
+            await site.wait_until_idle()
+
+    (path := directory / "pids").touch()
+    uvloop.run(run_lease())
+
+
+@parametrize_kinds
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(
+    install_script, directory, caplog, kind, number
+):
+    site = install_script(kind, build_step(directory))
+    signal_steps(site, directory, lambda pid, _: os.kill(pid, number))
+    assert not site.completions and not site.failures and number.name in caplog.text
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["signal.signal(signal.SIGTERM, signal.SIG_IGN)", "libc.signal(signal.SIGTERM, libc.getpid)"],
+    ids=["ignored", "compiled_handler"],
+)
+def test_signal_counts_although_python_does_not_handle_it(install_script, directory, statement):
+    def send_signals(pid, function_pid):
+        os.kill(function_pid, signal.SIGTERM)
+        os.kill(pid, signal.SIGPIPE)
+
+    header = f"import ctypes, signal\nlibc = ctypes.CDLL(None)\n{statement}"
+    site = install_script("def", build_step(directory), header)
+    signal_steps(site, directory, send_signals)
+    assert not site.completions and not site.failures
+    assert any("SIGTERM" in (poll.problem or "") or "SIGPIPE" in (poll.problem or "") for poll in site.polls)
+
+
+@parametrize_kinds
+@pytest.mark.parametrize("target", [0, 1], ids=["subprocess", "parent"])
+def test_one_sigkill_uses_no_attempt(install_script, directory, kind, target):
+    site = install_script(kind, build_step(directory))
+    signal_steps(site, directory, lambda *pids: os.kill(pids[target], signal.SIGKILL))
+    assert read_images(site) == b"first half,second half" and not site.failures
+
+
+@parametrize_kinds
+def test_repeated_sigkill_fails_the_attempt(install_script, directory, kind):
+    """The kernel kills a job that exhausts the memory in every run."""
+    site = install_script(kind, build_step(directory, 2))
+    signal_steps(site, directory, lambda pid, _: os.kill(pid, signal.SIGKILL), 2)
+    assert not site.list_done_jobs() and "killed by signal 9" in site.get_failure_messages()[0]
+
+
+@pytest.mark.parametrize("run_count", [1, 2])
+def test_unobserved_function_runs_again_after_a_signal_to_its_group(install_script, directory, run_count):
+    site = install_script("def", build_step(directory, run_count), observe=False)
+    signal_steps(site, directory, lambda pid, _: os.killpg(os.getpgid(pid), signal.SIGTERM), run_count)
+    if run_count == 1:
+        assert read_images(site) == b"first half,second half" and not site.failures
+    else:
+        assert not site.list_done_jobs() and "start_new_session=True" in site.get_failure_messages()[0]
+
+
+@pytest.mark.parametrize("definition", ["def", "async def"])
+def test_job_that_signals_its_own_group_succeeds_in_one_run(install_script, directory, definition):
+    script = f"trap exit TERM; trap 'kill 0' EXIT; sleep 60 & echo run >> {directory}/runs"
+    run_jobs(site := install_script(definition, script), 3, slot_count=1)
+    assert site.list_done_jobs() == [0, 1, 2] and len((directory / "runs").read_text().split()) == 3
+
+
+def test_suspension_discards_nothing(install_script, directory):
+    def suspend_step(pid, _):
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            os.kill(pid, number)
+
+    site = install_script("command", build_step(directory).replace("sleep 60", "sleep 2"))
+    signal_steps(site, directory, suspend_step)
+    assert site.list_done_jobs() == [0]
+
+
+def test_group_that_has_just_started_is_killed_with_its_supervisor(install_function, directory):
+    script = f"sleep 3; setsid sh -c 'echo $$ > {directory}/pid; kill -9 '$PPID'; exec sleep 60'"
+    run_jobs(install_function("pass", **build_command_keys(script)), 1)
+    try:
+        descriptor = os.pidfd_open(int((directory / "pid").read_text()))
+    except ProcessLookupError:
+        return
+    with open(descriptor) as process:
+        has_exited = bool(select.select([process], [], [], 5)[0])
+        if not has_exited:
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        assert has_exited
+
+
+def test_function_finishes_after_its_own_sigkill_to_a_subprocess(install_function):
+    body = """
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run(["sleep", "60"], timeout=0.1)"""
+    assert_jobs_succeed(install_function(body, header="import contextlib"), 2)
