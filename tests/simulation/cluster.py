@@ -17,7 +17,6 @@ from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import Role
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.operator import GET_STATUS, Status
 from skyledger.protocol.records import MoveReason, Release
@@ -40,7 +39,7 @@ from tests.simulation.invariants.outcome import (
 from tests.simulation.invariants.replicas import ReplicaChecker
 from tests.simulation.invariants.stalls import StallChecker
 from tests.simulation.invariants.violations import ViolationError
-from tests.simulation.loop import SimulatedProcess, get_current_process, run_simulation
+from tests.simulation.loop import SimulatedProcess, run_simulation
 from tests.simulation.mount import Mount, SharedFilesystem
 from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNetwork
 from tests.simulation.pipeline import PipelineBehavior
@@ -51,6 +50,7 @@ from tests.simulation.settings import (
     build_small_plan,
     restrict_plan,
 )
+from tests.simulation.software import list_software_replacements
 from tests.simulation.transport import SocketFabric
 from tests.worker.inline import create_inline_call, import_inline_function
 
@@ -306,10 +306,7 @@ def run_cluster(
         "skyledger.worker.processes.runner.ChildCall": create_inline_call,
         "skyledger.worker.processes.runner.InWorkerCall": create_inline_call,
         "skyledger.worker.processes.inspection.inspect_function": import_inline_function,
-        "skyledger.worker.loading.measure_environments": lambda spec, _directory: [
-            Environment([cluster.pipeline.describe_environment(get_current_process().name, name)])
-            for name in spec.stages
-        ],
+        **list_software_replacements(cluster.pipeline),
         "skyledger.worker.row_replication.MAX_LOGGED_ROW_BYTES": settings.max_logged_row_bytes,
         "skyledger.node.registry.RegistryNode": create_node,
         "skyledger.worker.loading.PlanExpander": lambda plan: (

@@ -2,6 +2,7 @@ import sys
 import textwrap
 from dataclasses import replace
 from functools import partial
+from importlib.machinery import ModuleSpec
 from types import SimpleNamespace
 
 import pytest
@@ -37,7 +38,8 @@ def create_site(monkeypatch):
     """Return a factory of sites whose campaign runs the given functions."""
 
     def create(image=calibrate_image, patch=concatenate_inputs, *, batch_stages=(), exposure_count=1):
-        monkeypatch.setitem(sys.modules, PIPELINE_MODULE, SimpleNamespace(image=image, patch=patch))
+        module = SimpleNamespace(image=image, patch=patch, __spec__=ModuleSpec(PIPELINE_MODULE, None))
+        monkeypatch.setitem(sys.modules, PIPELINE_MODULE, module)
 
         def configure_stage(name, *outputs, **keys):
             key = "batch_function" if name in batch_stages else "function"

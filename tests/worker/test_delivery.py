@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.net.rpc import ErrorCode
@@ -62,6 +63,7 @@ def test_large_lease_is_split_into_bounded_completions(create_site):
             return await site.run_block(IMAGE_BLOCK)
 
     site = create_site(exposure_count=100)
+    site.pipeline = replace(site.pipeline, image=replace(site.pipeline.image, shares_module_state=True))
     assert run_simulation(run_lease()).num_rows == 18_900 > MAX_COMPLETION_JOBS
     assert len(site.completions) == 2
 

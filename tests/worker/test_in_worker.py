@@ -8,9 +8,9 @@ from unittest import mock
 import pytest
 import uvloop
 
-from skyledger.pipeline.versions import InstalledCode
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.worker.loading import CampaignLoader
+from skyledger.worker.observers import StageObserver
 from tests.worker.site import IMAGE_BLOCK
 from tests.worker.test_isolation import run_jobs
 
@@ -157,8 +157,8 @@ def test_jobs_that_end_together_share_a_check_of_the_code(install_statement):
         async with site.start_worker(189):
             await site.run_block(IMAGE_BLOCK)
 
-    is_unchanged = InstalledCode.is_unchanged
-    with mock.patch.object(InstalledCode, "is_unchanged", autospec=True, side_effect=is_unchanged) as check:
+    check_attempt = StageObserver.check_attempt
+    with mock.patch.object(StageObserver, "check_attempt", autospec=True, side_effect=check_attempt) as check:
         uvloop.run(run_block())
     assert len(site.list_done_jobs()) == 189 and 3 < check.call_count < 60
 

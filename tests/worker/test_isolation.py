@@ -187,23 +187,6 @@ def test_job_gets_only_its_own_credentials(install_function, monkeypatch, defini
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("definition", "script"),
-    [
-        ("def", "mv gain .old; echo 2 > gain; mv .old gain"),
-        ("async def", "printf 2 > gain; printf 1 > gain"),
-        ("def", "touch bias"),
-    ],
-)
-def test_attempt_is_discarded_if_a_declared_file_changes(install_function, tmp_path, definition, script):
-    (tmp_path / "settings").mkdir()
-    (tmp_path / "settings/gain").write_text("1")
-    body = f'os.system(f"cd {{DIRECTORY}}/settings; {script}")'
-    run_jobs(site := install_function(body, definition, files=("settings",)), 1)
-    assert site.cancelled_slot_seconds and not site.completions and not site.failures
-
-
-@pytest.mark.slow
 def test_worker_reports_a_job_that_hard_links_its_code(install_function):
     run_jobs(site := install_function("os.link(__file__, DIRECTORY / 'link')"), 1)
     assert not site.completions and any("hard-linked" in (poll.problem or "") for poll in site.polls)

@@ -39,7 +39,10 @@ def patch(job): ...
 def install_statement(install_pipeline, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("records").touch()
-    return lambda statement, **keys: install_pipeline(SOURCE.format(statement=statement), image=keys)
+    default_keys = {"unchecked_inputs": ("{pipeline}/records",)}
+    return lambda statement, **keys: install_pipeline(
+        SOURCE.format(statement=statement), image=default_keys | keys
+    )
 
 
 def read_records():

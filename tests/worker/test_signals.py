@@ -3,6 +3,7 @@
 import os
 import select
 import signal
+from pathlib import Path
 
 import pytest
 import uvloop
@@ -52,7 +53,7 @@ def signal_steps(site, directory, send_signal, run_count=1):
             for run in range(run_count):
                 await wait_until(lambda run=run: path.read_text().count("\n") > run)
                 pid, parent_pid = map(int, path.read_text().splitlines()[run].split())
-                await wait_until(lambda pid=pid: os.readlink(f"/proc/{pid}/exe").endswith("sleep"))
+                await wait_until(lambda pid=pid: "(sleep) S" in Path(f"/proc/{pid}/stat").read_text())
                 send_signal(pid, parent_pid)
             await site.wait_until_idle()
 

@@ -101,12 +101,9 @@ class CampaignRunner:
 
     def build_poll(self, request: PollRequest) -> PollRequest:
         """Add the campaign's state to `request`."""
-        if (pipeline := self._versions.pipeline) and any(item.changed_path for item in pipeline.environments):
-            self.reject_pipeline(pipeline)  # In a large fleet, a completion notices long before `_versions`.
         unreadable_blocks, self._unreadable_blocks = self._unreadable_blocks, []
         memory_requests, self._memory_requests = tuple(self._memory_requests), []
         delivery_problem = self._outbox.find_problem()
-        environments = self._versions.pipeline.environments if self._versions.pipeline else ()
         return replace(
             request,
             campaign=self._plan_file.campaign,
@@ -122,7 +119,6 @@ class CampaignRunner:
             pipeline_version=self._versions.spec.version if self._versions.pipeline else None,
             problem=request.problem or delivery_problem or self._versions.problem,
             backlog=self._outbox.find_backlog(),
-            environments=tuple(environment.digest for environment in environments),
             file_check=self._file_checker.state,
         )
 
@@ -231,8 +227,7 @@ class CampaignRunner:
             self._announce_progress(lease)
 
     def _start_preparation(self, lease: LeaseState) -> None:
-        if (pipeline := self._versions.pipeline) and lease.grant.exclusion_reason is None:
-            lease.environment = pipeline.environments[self._graph.is_patch_block(lease.grant.block)]
+        pipeline = self._versions.pipeline
         self._preparations[lease] = self._tasks.create_task(self._prepare_lease(lease, pipeline))
         self._preparations[lease].add_done_callback(lambda _: self._end_preparation(lease))
         self._slots.review_queue()

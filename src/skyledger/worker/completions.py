@@ -13,11 +13,10 @@ from numpy.typing import NDArray
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
 from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
-from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
-from skyledger.protocol.software import RecordDetail, SoftwareUse
+from skyledger.protocol.software import SYNTHETIC_DIGEST, RecordDetail, SoftwareUse
 from skyledger.protocol.work import Completion, Failure, LeasedExclusion
 from skyledger.software.records import Record
 from skyledger.system.disk import Buffer
@@ -57,10 +56,6 @@ class CompletionBuffer:
         self.byte_count = 0
         self.slot_seconds = 0.0
         self._parts: defaultdict[LeaseState, list[TimedResults]] = defaultdict(list)
-
-    @property
-    def environment(self) -> Environment | None:
-        return next(iter(self._parts)).environment
 
     def add_results(self, lease: LeaseState, results: Results, job_seconds: float, finished_at: float) -> int:
         """Return the number of bytes added."""
@@ -122,7 +117,7 @@ class CompletionBuffer:
             worker=worker,
             pipeline=lease.pipeline,
             ring_position=ring_position,
-            environment_digest=self._confirm_environment(),
+            environment_digest=self._get_environment_digest(lease),
         )
         if record := self.record:
             file = describe_record_file(campaign, record)
@@ -135,11 +130,11 @@ class CompletionBuffer:
             completion = declare_schemas(completion, parts, with_candidate=not is_schema_final)
         return completion, packs
 
-    def _confirm_environment(self) -> str:
+    def _get_environment_digest(self, lease: LeaseState) -> str:
         if self.record:
             return self.record.digest
-        environment = self.environment
-        return environment.get_recorded_digest() if environment else ""
+        has_run = lease.grant.exclusion_reason is None
+        return SYNTHETIC_DIGEST if has_run and lease.pipeline.stages[self.stage_name].is_synthetic else ""
 
     def _merge_outcomes(self) -> Outcomes:
         parts = list(chain.from_iterable(self._parts.values()))

@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import hash_manifests
@@ -43,7 +42,6 @@ class LeaseState:
     def __init__(self, grant: Lease, pipeline: PipelineSpec, now: float) -> None:
         self.grant = grant
         self.pipeline = pipeline  # The only version that may run the lease's jobs.
-        self.environment: Environment | None = None  # None if the lease only records exclusions.
         self.received_at = now
         self.inputs_digest = hash_manifests(grant.inputs)
         self.jobs = np.array(BitMap.deserialize(grant.jobs).to_array(), np.int64)

@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from skyledger.pipeline.environment.digests import measure_environments
 from skyledger.pipeline.loader import FunctionStage, Pipeline, load_function, verify_pipeline
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan, decode_plan
@@ -67,7 +66,6 @@ class CampaignLoader:
         observers = build_observers(pipeline, directory, variable_key)
         if allows_in_worker and not has_child_variables():
             pipeline = self._import_stages(pipeline)
-        pipeline = replace(pipeline, environments=measure_environments(pipeline.spec, directory))
         return ObservedPipeline(**vars(pipeline), observers=observers)
 
     def _import_stages(self, pipeline: Pipeline) -> Pipeline:

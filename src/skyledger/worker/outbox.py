@@ -2,18 +2,15 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
-from weakref import WeakKeyDictionary
 
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import FRONT_END_LANE, ErrorCode, RpcError
-from skyledger.pipeline.environment.digests import Environment
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.software import RecordDetail
@@ -58,10 +55,9 @@ LEADER_TIMEOUT_S = 3.0
 STALL_FAILURE_COUNT = 4
 STALL_HEARTBEAT_COUNT = 10
 MIN_RETRY_DELAY_S = 0.05
-LARGE_LIBRARY_CHECK_INTERVAL_S = 0.5  # Such a check reads the status of thousands of files.
 
-# Block, epoch, environment, record, and digests of the input manifests and pipeline.
-_BufferKey = tuple[int, int, Environment | None, Record | None, bytes, bytes]
+# Block, epoch, whether the leader excluded the jobs, record, and digests of the input manifests and pipeline.
+_BufferKey = tuple[int, int, bool, Record | None, bytes, bytes]
 
 
 @dataclass(slots=True, eq=False)
@@ -87,25 +83,6 @@ class _Delivery:
             self.problem = format_failure(f"{self.description} fails: {error}")
 
 
-class _SoftwareCheck:
-    """Lets the deliveries of one environment share its checks."""
-
-    def __init__(self) -> None:
-        self._lock = asyncio.Lock()
-        self._started_at = -math.inf
-
-    async def run_after(self, environment: Environment, ended_at: float) -> None:
-        """Return once a check that started after `ended_at` has finished."""
-        async with self._lock:
-            if self._started_at > ended_at:
-                return
-            delay_s = self._started_at + LARGE_LIBRARY_CHECK_INTERVAL_S - get_time()
-            if environment.has_large_library and delay_s > 0:
-                await asyncio.sleep(delay_s)
-            self._started_at = get_time()
-            await asyncio.to_thread(environment.detect_change)
-
-
 class Outbox:
     def __init__(
         self,
@@ -127,7 +104,6 @@ class Outbox:
         self._buffers: dict[_BufferKey, tuple[CompletionBuffer, asyncio.TimerHandle]] = {}
         self._flushed_buffers = asyncio.Queue[tuple[CompletionBuffer, bytes, float]]()
         self._deliveries: list[_Delivery] = []
-        self._software_checks: WeakKeyDictionary[Environment, _SoftwareCheck] = WeakKeyDictionary()
         self._failures: deque[FailedJobs] = deque()
         self._cancelled_seconds = 0.0
         self._has_unsuccessful_work = asyncio.Event()
@@ -180,7 +156,7 @@ class Outbox:
         key = (
             grant.block,
             grant.epoch,
-            lease.environment,
+            grant.exclusion_reason is not None,
             record,
             lease.inputs_digest,
             self._hash_pipeline(lease),
@@ -242,33 +218,10 @@ class Outbox:
 
     async def _deliver_buffers(self) -> None:
         while True:
-            await self._process_buffer(*await self._flushed_buffers.get())
-
-    async def _verify_environment(self, environment: Environment | None, ended_at: float) -> bool:
-        """Return whether the attempts in `environment` that had ended by `ended_at` count (R19)."""
-        if environment and environment.is_watched:
-            await self._software_checks.setdefault(environment, _SoftwareCheck()).run_after(
-                environment, ended_at
-            )
-            if environment.changed_path:
-                self._context.faults.suspend_worker(
-                    f"attempts were discarded, because the software {environment.changed_path} was "
-                    "installed, rewritten, renamed, hard-linked or given another mode "
-                    "after the pipeline was loaded"
-                )
-                self._context.poller.request_poll(0.0)
-                return False
-        return True
-
-    async def _process_buffer(
-        self, buffer: CompletionBuffer, pipeline_digest: bytes, flushed_at: float
-    ) -> None:
-        if await self._verify_environment(buffer.environment, flushed_at):
+            buffer, pipeline_digest, flushed_at = await self._flushed_buffers.get()
             await self._deliver_buffer(buffer, pipeline_digest, flushed_at)
-        else:
-            self.add_cancelled_seconds(buffer.slot_seconds)
-            self._release_jobs(buffer)
-        self._add_backlog(-buffer.row_count, -buffer.byte_count)
+            self._add_backlog(-buffer.row_count, -buffer.byte_count)
+            del buffer  # Its outputs would stay in memory until the next delivery.
 
     def _release_jobs(self, buffer: CompletionBuffer) -> None:
         for lease, indexes in buffer.list_jobs():
@@ -345,21 +298,11 @@ class Outbox:
             items = self._take_failures()
             if not self._failures:
                 self._has_unsuccessful_work.clear()
-            environments = dict.fromkeys(item.lease.environment for item in items)
-            intact_environments = [
-                item for item in environments if await self._verify_environment(item, get_time())
-            ]
-            counted = [item for item in items if item.lease.environment in intact_environments]
-            self._cancelled_seconds += sum(
-                item.failure.slot_seconds
-                for item in items
-                if item.lease.environment not in intact_environments
-            )
-            if logs := {item.failure.log: item.log for item in counted if item.failure.log}:
+            if logs := {item.failure.log: item.log for item in items if item.failure.log}:
                 upload = _Delivery(Backlog.UPLOADS, "storing logs", get_time())
                 await self._retry_call(upload, partial(self._context.stores.put_files, list(logs.items())))
             digest = self._hash_pipeline(items[0].lease) if items else b""
-            failures = [item.failure for item in counted]
+            failures = [item.failure for item in items]
             request = ReportRequest([], failures, self._cancelled_seconds, pipeline_digest=digest)
             self._cancelled_seconds = 0.0
             await self._send_report("failed and cancelled jobs", request, get_time())

@@ -23,8 +23,6 @@ from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, l
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.file_checks import FileCheckDispatcher
 from skyledger.registry.leader.record_checks import RecordVerifier
-from skyledger.specs.pipeline import SOFTWARE_DIGEST_LENGTH, UNRECORDED_ENVIRONMENT
-from skyledger.specs.reuse import STAGE_NAMES, StageName
 from skyledger.system.backoff import Backoff
 from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
@@ -66,7 +64,6 @@ class Reuser:
         self._changed: EventSource[()] = EventSource()
         context.problem_sources += [
             self._find_problems,
-            self._find_mixed_environments,
             self._describe_obstacles,
         ]
 
@@ -131,7 +128,7 @@ class Reuser:
             return None
         if machine.is_paused or campaign.ledger.is_paused or machine.site in machine.ledger.site_modes.fenced:
             return None
-        if (self._candidates or self._failures) and not self._knows_environments(campaign):
+        if (self._candidates or self._failures) and not self._has_loaded_workers(campaign):
             return WORKER_REVIEW_INTERVAL_S
         for block, failure in list(self._failures.items()):
             if not campaign.can_match(block):
@@ -150,9 +147,9 @@ class Reuser:
     def _record_departure(self, worker_count: int) -> None:
         self._departure_times[worker_count] = get_time()
 
-    def _knows_environments(self, campaign: SiteCampaign) -> bool:
+    def _has_loaded_workers(self, campaign: SiteCampaign) -> bool:
         table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
-        if not (self._dispatcher.knows_all_leases and table.list_environments(campaign.name, version)):
+        if not (self._dispatcher.knows_all_leases and table.has_loaded_workers(campaign.name, version)):
             self._loading_deadline = None
             return False
         self._loading_deadline = self._loading_deadline or get_time() + MAX_LOADING_S
@@ -161,27 +158,6 @@ class Reuser:
         is_restarting = not self._has_started_matches and get_time() < departed_at + MAX_LOADING_S
         is_incomplete = is_restarting or table.has_loading_workers(campaign.name, version)
         return get_time() >= self._loading_deadline or not is_incomplete
-
-    def _list_digests(self, campaign: SiteCampaign, stage: StageName) -> list[str]:
-        table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
-        digests = {item[STAGE_NAMES.index(stage)] for item in table.list_environments(campaign.name, version)}
-        return sorted(digests)
-
-    def _list_reusable_digests(self, campaign: SiteCampaign, stage: StageName) -> list[str]:
-        """R18.1: if workers differ, only the operator knows which of them are outdated.
-
-        A partial upgrade may include software that the patch stage's digest misses, so differing image
-        environments count for both stages. The converse would recompute every image for a patch library.
-        """
-        stages, digests = campaign.ledger.pipeline.stages, self._list_digests(campaign, stage)
-        image_digests = [item or UNRECORDED_ENVIRONMENT for item in self._list_digests(campaign, "image")]
-        unaccepted_count = sum(
-            not item.startswith(stages["image"].reuse_environments) for item in image_digests
-        )
-        common_digests = digests if len(digests) == 1 and digests[0] and unaccepted_count <= 1 else []
-        # The digests of earlier builds have other final digits.
-        prefixes = [digest[:-SOFTWARE_DIGEST_LENGTH] for digest in common_digests]
-        return [*prefixes, *stages[stage].reuse_environments]
 
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures
@@ -263,7 +239,7 @@ class Reuser:
             jobs=serialize_jobs(jobs),
             sources=sources,
             versions=ledger.spec.reuse.list_reusable_versions(ledger.pipeline, stage),
-            environments=tuple(self._list_reusable_digests(campaign, stage)),
+            environments=stage_spec.reuse_environments,
             skips_unreachable=failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s),
         )
 
@@ -277,19 +253,6 @@ class Reuser:
         if (final := campaign.ledger.catalog_schema) and final.digest == schema.digest:
             return replace(completion, catalog_schema_ids=(final.schema_id,))
         return replace(completion, catalog_schema_ids=(schema.schema_id,), candidate_schema=schema)
-
-    def _find_mixed_environments(self) -> Iterator[Problem]:
-        if (campaign := self._context.machine.latest_campaign) is None:
-            return
-        for stage in STAGE_NAMES:
-            if len(digests := self._list_digests(campaign, stage)) > 1:
-                first, second = (digest[:12] or UNRECORDED_ENVIRONMENT for digest in digests[:2])
-                yield Problem(
-                    ProblemKind.ENVIRONMENTS,
-                    f"{campaign.site}'s workers have {len(digests)} environments for the {stage} stage, such "
-                    f"as {first} and {second}, so it reuses only results that reuse_environments accepts",
-                    "compare the workers' logs; unless this is intended, stop or upgrade the outdated ones",
-                )
 
     def _describe_obstacles(self) -> Iterator[Problem]:
         if (campaign := self._context.machine.latest_campaign) and not campaign.ledger.is_closed:

@@ -1,4 +1,4 @@
-"""What workers' polls say about their environments and about external inputs (R18)."""
+"""What workers' polls say about their loaded pipelines, software records and about external inputs (R18)."""
 
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -11,7 +11,6 @@ from skyledger.system.events import EventSource
 class _LoadedPipeline(NamedTuple):
     campaign: str | None
     version: str | None
-    environments: tuple[str, ...]
 
 
 class RecordPoll(NamedTuple):
@@ -44,7 +43,7 @@ class EvidenceTable:
 
     def add_worker(self, poll: PollRequest) -> None:
         if poll.problem is None and not poll.is_draining:
-            loaded = _LoadedPipeline(poll.campaign, poll.pipeline_version, poll.environments)
+            loaded = _LoadedPipeline(poll.campaign, poll.pipeline_version)
             self._pipelines[poll.worker] = loaded
             self._machines.setdefault(loaded, {})[poll.worker] = poll.machine or poll.worker
         elif not poll.is_draining:
@@ -80,11 +79,11 @@ class EvidenceTable:
         check = self.record_poll.check
         return None if poll.record_check and poll.record_check.check_id == check.check_id else check
 
-    def list_environments(self, campaign: str, version: str) -> list[tuple[str, ...]]:
-        return [item.environments for item in self._machines if item[:2] == (campaign, version)]
+    def has_loaded_workers(self, campaign: str, version: str) -> bool:
+        return (campaign, version) in self._machines
 
     def has_loading_workers(self, campaign: str, version: str) -> bool:
-        return any(item[:2] != (campaign, version) for item in self._machines)
+        return any(item != (campaign, version) for item in self._machines)
 
     @property
     def worker_count(self) -> int:

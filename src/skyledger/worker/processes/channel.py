@@ -84,7 +84,7 @@ class BlockingChannel:
         except BlockingIOError:
             loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
             loop.add_reader(self._socket, is_readable.set)
-            self._socket.setblocking(True)  # uvloop's `add_reader` makes it non-blocking.
+            self._socket.setblocking(True)  # If the pipeline has installed uvloop, that made it non-blocking.
             try:
                 await is_readable.wait()
             finally:

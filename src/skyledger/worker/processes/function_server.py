@@ -20,7 +20,6 @@ from typing import NamedTuple
 
 import numpy as np
 import numpy.random
-import uvloop
 
 from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
 from skyledger.pipeline.inputs import InputCopies
@@ -144,8 +143,9 @@ class _Server(JobHooks):
         self._batcher = ReplyBatcher(self._send_replies)
 
     def run(self) -> None:
+        """uvloop would set up an `io_uring`, which no tracer can observe."""
         if self._stage.style is not CallStyle.SYNC and not self._forker:
-            uvloop.run(self._serve_concurrent_calls())
+            asyncio.run(self._serve_concurrent_calls())
         while True:
             self._serve_requests(self._channel.read_message())
 
@@ -173,7 +173,7 @@ class _Server(JobHooks):
         self._workspace.start_fork()
         self._import_state.prepare_job()
         if self._stage.style is not CallStyle.SYNC:
-            uvloop.run(run_async_call(forker))
+            asyncio.run(run_async_call(forker))
         self._run_blocking_call(call_id, batch)
         forker.exit_job()
 
