@@ -19,7 +19,8 @@ affects only speed. Its promotion is R12.4's, and the copy's `initialized` marke
 
 The price: a site with a learner needs f+1 other voters. After a site-wide reboot, one bad sector makes it wait until the operator moves that directory away, which states that its data is lost.
 
-Writes can work while every read fails, so a learner reads its copy back before its promotion; otherwise each 20 s would leave another directory.
+Writes can work while every read fails, so a learner reads its copy back before its promotion; otherwise each attempt would leave another directory.
+My first version passed the simulation and still left four on each node in a real outage of 50 s: the page cache served that read. It now evicts the pages first.
 A test showed that an outage that ended during a repair replaced an intact log, so the learner tries its own once more just before.
 
 ## Every destructive step

@@ -172,12 +172,20 @@ async def test_learner_acknowledges_no_commit():
 
 
 @simulate_test
-async def test_copy_that_cannot_be_read_back_replaces_no_log():
+async def test_copy_that_only_the_page_cache_can_read_replaces_no_log(monkeypatch):
+    def read_unless_evicted(file, offset, size):
+        if file._inode in evicted_inodes:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(file, offset, size)
+
     _, host, _ = hosts = await start_cluster_with_items()
     for item in hosts:
         await item.compact_log()  # The learner then applies everything from memory.
-    files = read_log_files(host)
-    with host.disk.fail_reads(ReadFault()):
+    files, evicted_inodes, read = read_log_files(host), set(), SimulatedFile.read
+    with monkeypatch.context() as patch:
+        patch.setattr(SimulatedFile, "evict_cache", lambda file: evicted_inodes.add(file._inode))
+        patch.setattr(SimulatedFile, "read", read_unless_evicted)
+        restart_process(host)
         await asyncio.sleep(3 * REPAIR_TIMEOUT_S)
     await wait_for_items(hosts, ITEMS)
     assert has_log_files(host, files)
@@ -195,6 +203,7 @@ async def test_unreadable_final_frame_is_not_truncated():
         await asyncio.sleep(5)
         assert read_log_files(host) == files
         assert not host.group.is_voter
+        assert host.group.list_awaited_nodes() == []
     await wait_for_items(hosts, ITEMS)
 
 

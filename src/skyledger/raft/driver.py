@@ -84,13 +84,17 @@ class Driver:
         return self._repair_cause is not None
 
     @property
+    def is_waiting_for_disk(self) -> bool:
+        return self._retrier.failure is not None
+
+    @property
     def has_failed_read(self) -> bool:
         return self._failed_read is not None
 
     @property
     def _is_paused(self) -> bool:
         """A paused core gets neither messages nor ticks."""
-        return not self._is_running or self._has_hung_write or self._retrier.failure is not None
+        return not self._is_running or self._has_hung_write or self.is_waiting_for_disk
 
     async def run(self, *services: Service) -> None:
         """Run the core, and `services` beside it. The first failure is raised without an exception group."""

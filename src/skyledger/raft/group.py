@@ -137,8 +137,8 @@ class RaftGroup(Generic[ResultT]):
         return self._log.count_bytes(0, self._log.last_index)
 
     def list_awaited_nodes(self) -> list[str]:
-        """Return the silent nodes whose absence prevents an election."""
-        return self._driver.core.list_awaited_nodes()
+        """Return the nodes whose absence prevents an election. A paused node cannot tell."""
+        return [] if self._driver.is_waiting_for_disk else self._driver.core.list_awaited_nodes()
 
     def list_diverged_nodes(self) -> list[str]:
         """Return the peers whose committed entries differ from this node's (R12.9)."""

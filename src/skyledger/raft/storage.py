@@ -154,8 +154,12 @@ class LogStorage:
         return True
 
     def verify_log(self) -> None:
-        """Read every stored frame, or raise `CorruptionError`."""
+        """Read every stored frame from the device, or raise `CorruptionError`."""
         ranges = self._list_ranges()
+        for item in ranges:
+            path = self._directory.get_path(item.kind, item.number)
+            with suppress(FileNotFoundError), closing(self._directory.disk.open_file(path)) as file:
+                file.evict_cache()
         while ranges:
             self._verify_next_frame(ranges)
 
