@@ -11,6 +11,7 @@
 | Timestamps in nanoseconds, times of day, UUIDs | error | error | yes | yes | no error |
 
 The first guess was to drop only `BYTE_STREAM_SPLIT`. That would have left fastparquet with wrong `object_id`s.
+Reading a real export then showed that fastparquet also fails on the empty dictionary page of a column of only nulls, unless it is compressed.
 STILTS was not run. It reads through parquet-mr, so that column stands in for it.
 
 **Cost.** The synthetic catalog of eight columns, whose floats are random, and an image manifest of 8,151 jobs with five outputs. The times are the best of 15 writes.

@@ -25,6 +25,13 @@ def list_encodings(path):
     }
 
 
+def test_manifest_has_no_empty_page(intact_release):
+    """The uncompressed dictionary page of a column of only nulls has 0 bytes, which fastparquet misreads."""
+    group = pq.read_metadata(min(intact_release.glob("provenance/images/*"))).row_group(0)
+    chunks = map(group.column, range(group.num_columns))
+    assert {chunk.compression for chunk in chunks if chunk.has_dictionary_page} == {"ZSTD"}
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("has_earlier_leaves", [False, True])
 def test_release_has_only_portable_encodings(table_campaign, tmp_path, monkeypatch, has_earlier_leaves):

@@ -129,7 +129,7 @@ def resolve_output_sizes(config: CampaignConfig) -> OutputSizes:
         return sizes
     dtypes = get_output_dtypes(synthetic.image_pixels, synthetic.image_bytes)
     image = {name: dtype.itemsize for name, dtype in dtypes.items()}
-    patch = {"catalog": 1000 + 21 * synthetic.rows_per_patch}  # A fit to journal/catalog-leaves.md.
+    patch = {"catalog": 1500 + 28 * synthetic.rows_per_patch}  # A fit to journal/parquet-encodings.md.
     return OutputSizes(image | sizes.image, patch | sizes.patch)
 
 

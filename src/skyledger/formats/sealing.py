@@ -197,7 +197,7 @@ def _write_parquet(table: pa.Table, header: ManifestHeader, records: Sequence[Fi
         sink,
         table.schema,
         use_dictionary=strings,
-        compression=dict.fromkeys(numbers, "zstd"),
+        compression=dict.fromkeys(numbers + strings, "zstd"),  # fastparquet fails on a page of 0 bytes.
         write_statistics=False,
         store_schema=False,
     ) as writer:
