@@ -84,6 +84,19 @@ def test_ignored_outside_signal_is_reported_but_a_suspension_is_not(site, names,
     assert (attempt.exit_code, attempt.discard_reasons) == (0, expected)
 
 
+def test_process_that_is_killed_while_its_program_is_hashed_changes_no_fact(site, monkeypatch):
+    def kill_and_record(recorder, tracee, path):
+        if path.endswith("/sleep"):
+            os.kill(tracee.pid, signal.SIGKILL)
+            os.waitid(os.P_PID, tracee.pid, os.WEXITED | os.WNOWAIT)
+        record_execution(recorder, tracee, path)
+
+    record_execution = Recorder.record_execution
+    monkeypatch.setattr(Recorder, "record_execution", kill_and_record)
+    attempt = site.run_job("sleep 9; true")
+    assert (attempt.observation.changed_names, attempt.record.list_opaque_facts()) == (set(), [])
+
+
 def test_error_in_the_recorder_leaves_the_result_and_prevents_reuse(site, monkeypatch):
     monkeypatch.setattr(Recorder, "record_call", lambda *_: 1 / 0)
     site.write_files({"a": "1"})

@@ -177,7 +177,9 @@ class Recorder:
                 break
             try:
                 path = self._record_program(tracee, path)
-            except FileNotFoundError:
+            except FileNotFoundError as error:
+                if error.filename != path:  # The process was killed, and has no /proc/PID/exe.
+                    raise
                 self._collector.note_change(self._selector.resolve_path(path))
                 break
             if not path:
