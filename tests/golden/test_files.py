@@ -12,7 +12,7 @@ import requests
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.net.frames import VERSION, FrameDecoder, FrameError
-from skyledger.pipeline.versions import InstalledCode, is_same_pipeline
+from skyledger.pipeline.versions import is_same_pipeline, verify_code
 from skyledger.plan.plan import decode_plan
 from skyledger.raft.directory import GroupDirectory
 from skyledger.raft.recovery import recover_log
@@ -55,11 +55,11 @@ def test_plan_has_its_exposures_and_pipeline(directory):
 
 
 @pytest.mark.slow
-def test_installed_code_still_has_the_released_digest(directory):
-    """Otherwise an upgrade stops running campaigns. This also pins the synthetic pipeline's source."""
+def test_released_pipeline_version_still_matches_its_campaign_file(directory):
+    """Otherwise an upgrade stops running campaigns."""
     pipeline = decode_plan((directory / "export/plan.bin").read_bytes()).pipeline
     assert pipeline.code_digest
-    InstalledCode(pipeline, directory).verify_digest()
+    verify_code(pipeline, directory)
     config = load_campaign(directory / "dr1.toml")
     # Unlike the ledger, a plan stores the pipeline's tables with sorted keys.
     fields = msgspec.to_builtins(resolve_pipeline(config.pipeline), order="deterministic")

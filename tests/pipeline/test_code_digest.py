@@ -1,87 +1,141 @@
-import hashlib
+"""What `submit` binds a version to, and which of a worker's files then contradict it."""
+
+import os
 import shutil
 import time
 
 import pytest
 from msgspec.structs import replace
 
-from skyledger.pipeline.versions import CodeMismatchError, InstalledCode, pin_pipeline
+from skyledger.pipeline import submission
+from skyledger.pipeline.own_files import OwnFiles
+from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline, verify_code
+from skyledger.software.records import UNOBSERVED_KEY, Record
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
+from skyledger.system.errors import InputError
+from tests.software.attempts import Site, requires_tracing, write_files
 
-FILES = {
-    "digest_stages.py": "import json, numpy, skyledger\ndef run(job):\n    import digest_helper",
-    "digest_helper.py": "from digest_package.flat import gain\nimportlib.import_module('digest_plugin')",
-    "digest_plugin.py": "import digest_stages",
-    "digest_package/__init__.py": "",
-    "digest_package/flat/gain.py": "from .. import constants",
-    "digest_package/constants.py": "",
-    "bin/stack": "#!/usr/bin/env python3\nimport weights\nsyntax of a later Python",
-    "bin/weights.py": "",
-    "config/stack.cfg": "",
-    "shared/detect.cfg": "",
-    "unused.py": "",
+CODE_FILES = [
+    "digest_package/stages.py",
+    "digest_package/gain.py",
+    "bin/stack",
+    "config/a.cfg",
+    "shared/b.cfg",
+]
+OTHER_FILES = ["digest_package/data/gains.txt", "bin/weights.py", "flats/g.fits"]
+OMITTED_FILES = {
+    "dr1.toml": 'pipeline = {}\nexposures.path = "tables/exposures.csv"',
+    **dict.fromkeys(["tables/exposures.csv", "cluster.toml", "worker.log", ".env", ".git/HEAD"], ""),
+    **dict.fromkeys(["output/run/.skyledger-run", "output/run/report.json", "venv/pyvenv.cfg"], ""),
 }
 SPEC = PipelineSpec(
     "1",
-    StageSpec(("image",), function="digest_stages:run"),
-    StageSpec(("catalog",), command=("./bin/stack",)),
+    StageSpec(("image",), function="digest_package.stages:run"),
+    StageSpec(("catalog",), command=("./bin/stack", "{pipeline}/flats/{band}.fits", "{pipeline}/flats")),
     files=("config",),
 )
+UNOBSERVED_RECORD = Record({UNOBSERVED_KEY: "observe = false"})
 
 
 @pytest.fixture
 def directory(tmp_path):
-    directory = tmp_path / "campaign"
-    for name, text in FILES.items():
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_text(text)
-    (directory / "config/shared").symlink_to("../shared")
-    (directory / "shared/cycle").symlink_to("../config")
+    directory = tmp_path / "campaign [2]"
+    write_files(directory, dict.fromkeys(CODE_FILES + OTHER_FILES, "# 1") | OMITTED_FILES)
+    write_files(directory, {"config/shared": "->shared", "shared/cycle": "->config"})
     return directory
 
 
-@pytest.mark.parametrize("name", FILES)
-def test_digest_covers_imports_and_linked_directories(directory, name):
+@pytest.mark.parametrize("name", [*CODE_FILES, *OTHER_FILES, *OMITTED_FILES, "new.py"])
+def test_change_of_a_submitted_file_makes_another_version(directory, name):
     spec = pin_pipeline(SPEC, directory)
-    (directory / name).write_text(FILES[name] + "\n# changed")
-    assert (pin_pipeline(SPEC, directory).code_digest == spec.code_digest) == (name == "unused.py")
+    with (directory / name).open("a") as file:
+        file.write("\n# changed")
+    assert is_same_pipeline(SPEC, directory, spec) == (name not in CODE_FILES + OTHER_FILES)
+    if name in CODE_FILES:
+        with pytest.raises(InputError, match="the installed code has digest"):
+            verify_code(spec, directory)
+    else:
+        verify_code(spec, directory)
 
 
-def test_installed_copy_has_the_same_digest_without_other_libraries(directory, tmp_path, monkeypatch):
+def test_stage_digest_covers_only_the_entry_point(directory):
+    spec = pin_pipeline(SPEC, directory)
+    write_files(directory, {"digest_package/gain.py": "2", "bin/weights.py": "2"})
+    assert pin_pipeline(SPEC, directory).stages == spec.stages
+    write_files(directory, {"digest_package/stages.py": "2", "bin/stack": "2"})
+    assert all(stage != spec.stages[key] for key, stage in pin_pipeline(SPEC, directory).stages.items())
+
+
+def test_argument_that_names_no_file_is_refused(directory):
+    (directory / "bin/stack").unlink()
+    with pytest.raises(InputError, match=r"pipeline.patch: the argument .*bin/stack' names no file"):
+        pin_pipeline(SPEC, directory)
+
+
+def test_version_of_an_earlier_release_is_compared_by_its_settings(directory):
+    stored = replace(SPEC, code_digest="0", code_digest_version=4, files=("config", "bin/weights.py"))
+    verify_code(stored, directory)
+    assert OwnFiles(stored, directory).find_contradiction(UNOBSERVED_RECORD) is None
+    assert is_same_pipeline(SPEC, directory, stored)
+    for fields in ({"parameters": {"gain": 1}}, {"files": ("flats",)}):
+        assert not is_same_pipeline(replace(SPEC, **fields), directory, stored)
+
+
+def test_worker_may_have_the_package_installed(directory, tmp_path, monkeypatch):
     spec = pin_pipeline(SPEC, directory)
     (root := tmp_path / "site-packages").mkdir()
-    for path in list(directory.glob("digest_*")):
-        shutil.move(path, root)
-    (root / "numpy.py").touch()
-    (root / "survey-1.dist-info").mkdir()
-    (root / "survey-1.dist-info/RECORD").write_text("".join(f"{name},,\n" for name in FILES))
+    shutil.move(directory / "digest_package", root)
     monkeypatch.syspath_prepend(root)
-    assert pin_pipeline(SPEC, directory) == spec
-    InstalledCode(spec, directory).verify_digest()
-    (root / "digest_plugin.py").write_text("")
-    with pytest.raises(CodeMismatchError):
-        InstalledCode(spec, directory).verify_digest()
+    verify_code(spec, directory)
+    assert OwnFiles(spec, directory).find_contradiction(UNOBSERVED_RECORD) is None
+    write_files(root, {"digest_package/data/gains.txt": "2"})
+    problem = OwnFiles(spec, directory).find_contradiction(UNOBSERVED_RECORD)
+    assert f"{root}/digest_package/data/gains.txt has other contents" in problem
 
 
-def test_first_file_of_an_empty_directory_is_detected(directory):
-    (directory / "config/overrides").mkdir()
-    code = InstalledCode(pin_pipeline(SPEC, directory), directory)
-    code.verify_digest()
+def test_unobserved_job_is_contradicted_by_an_overwrite_that_was_reverted(directory):
+    own_files = OwnFiles(pin_pipeline(SPEC, directory), directory)
+    assert own_files.find_contradiction(UNOBSERVED_RECORD) is None
     time.sleep(0.02)  # The kernel's file timestamps advance in ticks.
-    (directory / "config/overrides/r.cfg").touch()
-    with pytest.raises(CodeMismatchError):
-        code.verify_digest()
+    write_files(directory, {"flats/g.fits": "# 1"})
+    assert "flats/g.fits was rewritten" in own_files.find_contradiction(UNOBSERVED_RECORD)
 
 
-def test_version_1_digest_still_matches(directory):
-    names = {
-        "bin/stack": "bin/stack",
-        "config/stack.cfg": "config/stack.cfg",
-        "digest_stages": "digest_stages.py",
-    }
-    entries = [
-        key.encode() + b"\0" + hashlib.sha256(FILES[name].encode()).digest() for key, name in names.items()
-    ]
-    code = InstalledCode(replace(SPEC, code_digest=hashlib.sha256(b"".join(entries)).hexdigest()), directory)
-    code.verify_digest()
-    assert code.files.keys() == names.keys()
+def test_directory_over_the_limit_matters_only_to_unobserved_jobs(directory, monkeypatch):
+    monkeypatch.setattr(submission, "MAX_ENTRY_COUNT", 50)
+    write_files(directory, {f"raw/{index}.fits": "" for index in range(50)})
+    own_files = OwnFiles(pin_pipeline(SPEC, directory), directory)
+    assert own_files.find_contradiction(Record({("content", "{pipeline}/raw/1.fits"): "0"})) is None
+    assert "list {pipeline}/raw in unchecked_inputs" in own_files.find_contradiction(UNOBSERVED_RECORD)
+    image = replace(SPEC.image, observe=False, unchecked_inputs=("{pipeline}/raw",))
+    own_files = OwnFiles(pin_pipeline(replace(SPEC, image=image), directory), directory)
+    assert own_files.find_contradiction(UNOBSERVED_RECORD) is None
+
+
+@requires_tracing
+@pytest.mark.parametrize(
+    ("source", "change", "expected"),
+    [
+        ("cat $ROOT/pipeline/flats/g", {"flats/g": "2"}, "flats/g has other contents"),
+        ("ln -s $ROOT/pipeline/flats f; cat f/g", {"flats/g": "2"}, "flats/g has other contents"),
+        ("cat $ROOT/pipeline/flats/g", {"flats/g": None}, "flats/g is missing"),
+        ("cat $ROOT/pipeline/flats/*", {"flats/g": None}, "flats/g is missing"),
+        ("cat $ROOT/pipeline/flats/*", {"flats/i": "1"}, "flats/i was not submitted"),
+        ("[ -e $ROOT/pipeline/flag ]", {"flag": ""}, "flag was not submitted"),
+        ("py:import colorsys", {"colorsys.py": None}, "colorsys.py is missing"),
+        ("py:import json", {"json.py": ""}, "json.py was not submitted"),
+        ("cat $ROOT/pipeline/flats/g", {"flats/r": "2", "colorsys.py": None, "new": ""}, None),
+        ("cp /dev/null $ROOT/pipeline/qa$1.png", {}, None),
+    ],
+)
+def test_only_a_file_that_the_job_uses_contradicts_the_submission(tmp_path, source, change, expected):
+    site = Site(tmp_path)
+    write_files(site.pipeline_directory, {"flats/g": "1", "flats/r": "1", "colorsys.py": ""})
+    first = site.run_job(source)
+    stage = StageSpec(("image",), command=("true",))
+    spec = pin_pipeline(PipelineSpec("1", stage, stage), site.pipeline_directory)
+    own_files = OwnFiles(spec, site.pipeline_directory)
+    assert own_files.find_contradiction(first.record) is None
+    write_files(site.pipeline_directory, change)
+    problem = own_files.find_contradiction(site.run_job(source, job_number=2).record)
+    assert f"{os.fspath(site.pipeline_directory)}/{expected}" in problem if expected else problem is None

@@ -13,14 +13,13 @@ SPEC = PipelineSpec(
     StageSpec(("catalog",), function="fingerprint_patch:run", inputs=("image",), files=("zero_points",)),
     files=("common",),
 )
-FILES = ("fingerprint_patch.py", "fingerprint_helper.py", "flat", "zero_points", "common")
+FILES = ("fingerprint_patch.py", "fingerprint_image.py", "flat", "zero_points", "common")
 
 
 @pytest.fixture
 def earlier(tmp_path):
     for name in FILES:
         (tmp_path / name).touch()
-    (tmp_path / "fingerprint_image.py").write_text("import fingerprint_helper")
     return pin_pipeline(SPEC, tmp_path)
 
 

@@ -120,7 +120,7 @@ def test_digest_covers_the_package_the_scripts_and_the_listed_files(tmp_path, na
     patch = StageSpec(("coadd",), command=("{python}", "{pipeline}/stack.py"))
     spec = pin_pipeline(PipelineSpec("1", image, patch, files=("settings",)), tmp_path)
     (tmp_path / name).write_text("changed")
-    assert (pin_pipeline(spec, tmp_path) != spec) == is_covered
+    assert (pin_pipeline(spec, tmp_path).code_digest != spec.code_digest) == is_covered
 
 
 def test_module_beside_the_campaign_must_equal_an_installed_one(tmp_path):
@@ -128,7 +128,7 @@ def test_module_beside_the_campaign_must_equal_an_installed_one(tmp_path):
     spec = PipelineSpec("1", config, config)
     directory.mkdir()
     (directory / "survey_other.py").write_text(SOURCE)
-    assert pin_pipeline(spec, directory) == pin_pipeline(spec, tmp_path)
+    assert pin_pipeline(spec, directory).code_digest == pin_pipeline(spec, tmp_path).code_digest
     (directory / "survey_other.py").write_text("changed")
     with pytest.raises(InputError, match=f"differs from the installed one at {tmp_path}/survey_other.py"):
         pin_pipeline(spec, directory)

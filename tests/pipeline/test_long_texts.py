@@ -5,17 +5,13 @@ import time
 import pytest
 
 from skyledger.config.credentials import list_document_credentials
-from skyledger.pipeline.environment.references import parse_shell_text
-from skyledger.pipeline.scripts import ScriptFinder
 
 LENGTH = 60_000
 MAX_CPU_TIME_S = 3.0
 
 
 @pytest.mark.parametrize("unit", ["0f", "\n", "1|", r"\"a\":1,", "curl x "])
-def test_long_text_is_searched_in_linear_time(tmp_path, unit):
+def test_long_text_is_searched_in_linear_time(unit):
     text, started_at = unit * (LENGTH // len(unit)) + "!", time.thread_time()
-    assert parse_shell_text(f"{text}\n /opt/conda run").launcher
-    ScriptFinder(tmp_path, set()).add_shell_text(text, tmp_path)
     assert not list(list_document_credentials({"mask": text, "names": ["mask", text]}))
     assert time.thread_time() - started_at < MAX_CPU_TIME_S

@@ -1,7 +1,9 @@
 """Replaces child processes for functions that are not in a file, or that run on virtual time."""
 
 import ast
+import importlib.util
 import sys
+from pathlib import Path
 
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.worker.function_calls import FunctionCall
@@ -13,7 +15,7 @@ def create_inline_call(group, *arguments):
 
 async def import_inline_function(pipeline, name, _fork_server):
     config = pipeline.spec.stages[name]
-    if config.module_name in pipeline.code.files:  # A child would read the file again.
+    if pipeline.spec.code_digest and not config.is_synthetic:  # A child would read the file again.
         sys.modules.pop(config.module_name, None)
     return load_function(name, config)
 
@@ -22,7 +24,8 @@ async def parse_function(inspect_function, pipeline, name, fork_server):
     """Save the interpreter start of `inspect_function`, where the source shows the call style."""
     config = pipeline.spec.stages[name]
     function_name = (config.function or config.batch_function).partition(":")[2]
-    path = None if config.in_worker else pipeline.code.files.get(config.module_name)
+    is_parsed = pipeline.spec.code_digest and not config.in_worker and "." not in config.module_name
+    path = is_parsed and Path(importlib.util.find_spec(config.module_name).origin)
     for node in reversed(ast.parse(path.read_bytes()).body if path else []):
         is_sample_import = isinstance(node, ast.ImportFrom) and node.module == "tests.worker.pipelines"
         if is_sample_import and function_name in [alias.asname for alias in node.names]:

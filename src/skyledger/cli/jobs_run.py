@@ -12,7 +12,6 @@ from typing import Annotated, Any
 
 import msgspec
 import typer
-from msgspec.structs import replace
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
@@ -41,7 +40,6 @@ from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.rows_header import POSITION_CAUSES
 from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.pipeline.own_files import OwnFiles
-from skyledger.pipeline.versions import InstalledCode
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
 from skyledger.specs.pipeline import PipelineSpec
@@ -158,9 +156,8 @@ async def _import_stage(
         directory = directory.resolve()
         sys.path.append(str(directory))
     sys.dont_write_bytecode = True  # Python would reuse it after an edit of equal size in the same second.
-    code = InstalledCode(replace(spec, code_digest=""), directory)
     pipeline = await load_stages(
-        Pipeline(spec, code, {}, OwnFiles(spec, directory)), [name], directory, is_interactive=True
+        Pipeline(spec, {}, OwnFiles(spec, directory)), [name], directory, is_interactive=True
     )
     stage = configure_stage(pipeline.stages[name], uses_debugger=uses_debugger)
     return dataclasses.replace(pipeline, stages={name: stage}, uses_debugger=uses_debugger)

@@ -1,6 +1,5 @@
 """Loads a version of a pipeline, if the site allows it and has its code."""
 
-import contextlib
 import enum
 import importlib
 import importlib.util
@@ -8,17 +7,15 @@ import inspect
 import json
 import shutil
 import sys
-from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
-from skyledger.pipeline.coverage import StageCoverage, build_coverages
-from skyledger.pipeline.environment.digests import Environment
 from skyledger.pipeline.own_files import OwnFiles
 from skyledger.pipeline.packages import find_installed_packages
-from skyledger.pipeline.versions import InstalledCode, check_site_scripts
+from skyledger.pipeline.versions import verify_code
 from skyledger.software.context import Context, build_roots
 from skyledger.software.digests import FileHasher
 from skyledger.specs.pipeline import (
@@ -69,13 +66,9 @@ Stage = FunctionStage | CommandStage
 @dataclass(frozen=True, eq=False)
 class Pipeline:
     spec: PipelineSpec
-    code: InstalledCode
     stages: dict[str, Stage]
     own_files: OwnFiles
-    environments: Sequence[Environment] = ()  # By stage. Only a worker measures them.
     uses_debugger: bool = False
-    has_outdated_imports: bool = False  # Only a child would import the libraries that are installed now.
-    coverages: dict[str, StageCoverage] = field(default_factory=dict)  # By the name of a function's stage.
 
 
 def verify_pipeline(
@@ -84,13 +77,10 @@ def verify_pipeline(
     """Return the pipeline without `stages`, or raise `InputError`. `sys.path` should include `directory`."""
     for name, config in spec.stages.items():
         check_permission(name, config, allowed)
-    code = InstalledCode(spec, directory)
-    code.verify_digest()
-    _remove_stale_bytecode({str(path) for path in code.files.values() if path.suffix == ".py"})
-    check_site_scripts(spec, code, directory)
-    return Pipeline(
-        spec, code, {}, OwnFiles(spec, directory), coverages=build_coverages(spec, code, directory)
-    )
+    verify_code(spec, directory)
+    own_files = OwnFiles(spec, directory)
+    own_files.remove_stale_bytecode()
+    return Pipeline(spec, {}, own_files)
 
 
 def build_stage_context(
@@ -178,12 +168,3 @@ def _detect_style(function: Callable[..., Any]) -> CallStyle:
     if inspect.isasyncgenfunction(function):
         return CallStyle.ASYNC_GENERATOR
     return CallStyle.ASYNC if inspect.iscoroutinefunction(function) else CallStyle.SYNC
-
-
-def _remove_stale_bytecode(sources: Collection[str]) -> None:
-    """Python compares whole seconds, so it would use the old bytecode after a quick edit of equal size."""
-    for source in sources:
-        bytecode = Path(importlib.util.cache_from_source(source))
-        with contextlib.suppress(OSError):
-            if bytecode.stat().st_mtime_ns <= Path(source).stat().st_ctime_ns:
-                bytecode.unlink()
