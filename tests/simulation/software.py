@@ -27,6 +27,9 @@ def list_software_replacements(behavior):
             ).declared_facts
             self._verdicts = {}
 
+        def has_evidence(self, _layers):
+            return True
+
         def check_attempt(self, _layers):
             if (digest := hash_software(self._path)) not in self._verdicts:
                 self._verdicts[digest] = Verdict(

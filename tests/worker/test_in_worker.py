@@ -160,7 +160,7 @@ def test_jobs_that_end_together_share_a_check_of_the_code(install_statement):
     check_attempt = StageObserver.check_attempt
     with mock.patch.object(StageObserver, "check_attempt", autospec=True, side_effect=check_attempt) as check:
         uvloop.run(run_block())
-    assert len(site.list_done_jobs()) == 189 and 3 < check.call_count < 60
+    assert len(site.list_done_jobs()) == 189 and 0 < check.call_count < 60
 
 
 @pytest.mark.slow

@@ -76,7 +76,7 @@ def test_job_above_its_limit_asks_for_more_memory_and_fails_at_the_maximum(insta
 
 @pytest.mark.slow
 def test_job_gets_its_threads_and_its_usage_is_recorded(install_pipeline):
-    site = install_pipeline(SOURCE)
+    site = install_pipeline(SOURCE, image={"cores": 3})
     job = list_detectors(site).index(1)
     run_leases(site, 1000, [(jobs, Resources(3, 500)) for jobs in ({job}, set(range(189)) - {job})])
     rows = site.seal_block(IMAGE_BLOCK).to_pylist()

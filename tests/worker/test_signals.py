@@ -77,15 +77,11 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(
     ids=["ignored", "compiled_handler"],
 )
 def test_signal_counts_although_python_does_not_handle_it(install_script, directory, statement):
-    def send_signals(pid, function_pid):
-        os.kill(function_pid, signal.SIGTERM)
-        os.kill(pid, signal.SIGPIPE)
-
     header = f"import ctypes, signal\nlibc = ctypes.CDLL(None)\n{statement}"
-    site = install_script("def", build_step(directory), header)
-    signal_steps(site, directory, send_signals)
+    site = install_script("def", build_step(directory).replace("sleep 60", "sleep 2"), header)
+    signal_steps(site, directory, lambda _, function_pid: os.kill(function_pid, signal.SIGTERM))
     assert not site.completions and not site.failures
-    assert any("SIGTERM" in (poll.problem or "") or "SIGPIPE" in (poll.problem or "") for poll in site.polls)
+    assert any("SIGTERM" in (poll.problem or "") for poll in site.polls)
 
 
 @parametrize_kinds

@@ -56,13 +56,15 @@ class StageObserver:
         self._checker = AttemptChecker(context)
         self._unobserved_record = context.build_unobserved_record(self.unobserved_cause)
 
+    def has_evidence(self, layers: Layers) -> bool:
+        """An observed attempt has none if it failed before its tracer's first report. This does not block."""
+        return bool(layers or self.unobserved_cause)
+
     def check_attempt(self, layers: Layers) -> Verdict:
         if path := self._lock_file.find_changed_path():
             return Verdict(None, f"attempts were discarded, because the lock file {path} has changed")
         if self.unobserved_cause:
             record = self._unobserved_record
-        elif not layers:  # The attempt failed before its program reported anything.
-            return Verdict(None)
         elif path := self._checker.find_changed_path(layers):
             return Verdict(
                 None,

@@ -168,13 +168,15 @@ class SlotPool:
             (get_observer(item.group.pipeline, item.group.batch.stage_name), take_observations(item.results))
             for item in items
         ]
-        observed = {(observer, layers) for observer, layers in attempts if observer}
+        observed = {
+            (observer, layers) for observer, layers in attempts if observer and observer.has_evidence(layers)
+        }
         verdicts = await asyncio.to_thread(_check_attempts, observed) if observed else {}
         for (group, results, slot_count, job_seconds), (observer, layers) in zip(
             items, attempts, strict=True
         ):
             self._free_slots(group.lease, slot_count)
-            verdict = verdicts[observer, layers] if observer else Verdict(None)
+            verdict = (observer and verdicts.get((observer, layers))) or Verdict(None)
             results.record = verdict.record
             if verdict.problem:
                 self._reject_pipeline(group, verdict)
