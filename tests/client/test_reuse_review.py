@@ -9,7 +9,7 @@ from skyledger.client import reuse_review
 from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.protocol.records import BlockRecord
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
-from skyledger.specs.reuse import Origin, RerunRule, ReuseSource, ReuseSpec
+from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
 from skyledger.system.errors import InputError
 from tests.simulation.settings import build_small_plan
 
@@ -32,11 +32,18 @@ def build_records(name, pipeline, reuse=None):
     )
 
 
-def test_whole_directory_is_refused_for_blocks_that_the_open_source_may_still_accept():
-    source = Ancestor(build_records("dr1", PIPELINE), None)
-    reuse_review.check_reuse_declared(Ancestry([source]), REUSE, PIPELINE)
-    with pytest.raises(InputError, match=r"whole \{pipeline\} directory"):
-        reuse_review.check_reuse_declared(Ancestry([source], superseded=source), REUSE, PIPELINE)
+def test_new_version_needs_a_decision_unless_a_file_that_the_stage_read_has_changed():
+    records = build_records("dr1", PIPELINE)
+    seal = SimpleNamespace(version_counts=())
+    records.blocks = [SimpleNamespace(seal=seal)] * len(records.blocks)
+    sources, successor = [Ancestor(records, None)], replace(PIPELINE, version="2")
+    with pytest.raises(InputError, match=r"(?s)pipeline.image: .*pipeline.patch: "):
+        reuse_review.check_reuse_declared(Ancestry(sources), REUSE, successor)
+    with pytest.raises(InputError, match=r"\Apipeline.image: [^\n]*\Z"):
+        ancestry = Ancestry(sources, changed_files={("dr1", "1", "patch"): "helper.py"})
+        reuse_review.check_reuse_declared(ancestry, REUSE, successor)
+    ancestry = Ancestry(sources, changed_files={("dr1", "1", "image"): "helper.py"})
+    reuse_review.check_reuse_declared(ancestry, REUSE, successor)
 
 
 def test_update_cannot_remove_a_waiver():
@@ -46,21 +53,3 @@ def test_update_cannot_remove_a_waiver():
     reuse_review.check_update_reuse(records, update, {"patch": ("1",)})
     with pytest.raises(InputError, match='patch: reuse_versions had "1"'):
         reuse_review.check_update_reuse(records, update, {})
-
-
-def test_update_to_a_source_version_with_the_whole_directory_is_refused():
-    records = build_records("dr2", replace(PIPELINE, version="2"), REUSE)
-    with pytest.raises(InputError, match=r"whole \{pipeline\} directory"):
-        reuse_review.check_update_reuse(records, PIPELINE, {})
-
-
-@pytest.mark.parametrize("item", ["row.path", "/raw"])
-def test_update_cannot_remove_an_unchecked_input_while_images_are_reusable(item):
-    pipeline = replace(PIPELINE, image=replace(PIPELINE.image, unchecked_inputs=(item,)))
-    reuse = replace(REUSE, reuse_versions={"image": ("1",)})
-    records, update = build_records("dr2", pipeline, reuse), replace(PIPELINE, version="3")
-    reuse_review.check_update_reuse(records, replace(pipeline, version="3"), reuse.reuse_versions)
-    with pytest.raises(InputError, match=f'unchecked_inputs had "{item}"'):
-        reuse_review.check_update_reuse(records, update, reuse.reuse_versions)
-    records.spec.reuse = replace(reuse, sources=(ReuseSource("dr1", (RerunRule("image"),)),))
-    reuse_review.check_update_reuse(records, update, reuse.reuse_versions)

@@ -36,6 +36,7 @@ from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.records import BlockRecord, CampaignSpec, MoveReason, OwnershipEvent
 from skyledger.protocol.release import BuildRequest
 from skyledger.protocol.sites import AgedReport, SiteReport
+from skyledger.protocol.software import NO_WAIVERS
 from skyledger.protocol.storage import SealRequest
 from skyledger.release.building import build_release
 from skyledger.release.export import export_release
@@ -171,11 +172,11 @@ class FakeCampaign:
     async def get_outline(self, campaign=None):
         return self.spec
 
-    async def request_publication(self, campaign, *, is_check_only, allows_mixed_software=False):
+    async def request_publication(self, campaign, *, is_check_only, waivers=NO_WAIVERS):
         if blocks := [block for block, record in self.blocks.items() if not record.seal]:
             return PublishReply([f"block {block} is not accepted" for block in blocks])
         request = BuildRequest(
-            await self.get_records(), await self.list_stale_peers(), is_check_only, allows_mixed_software
+            await self.get_records(), await self.list_stale_peers(), is_check_only, waivers
         )
         reply = await build_release(self.stores, request)
         if not is_check_only:

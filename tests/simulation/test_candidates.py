@@ -90,6 +90,9 @@ def test_a_candidate_of_the_previous_format_verifies(exports, tmp_path):
     (directory / "release.json").write_bytes(layout.encode_json(summary))
     regenerate_checksums(directory)
     assert "accepted_shard_count" in verify_release(directory).problems[0]
+    (directory / "software.json").unlink()
+    shutil.rmtree(directory / "software")
+    regenerate_checksums(directory)
     change_format(directory, "skyledger.candidate.v2")
     assert verify_release(directory).summary.is_candidate
 

@@ -1,26 +1,20 @@
-"""R18.1 and R18.3 on whole clusters: reuse needs a worker with the same environment and external inputs."""
+"""R18.3 on whole clusters: reuse needs a worker with the same external inputs."""
 
 import asyncio
 import dataclasses
 import hashlib
-import itertools
-import json
 import os
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from skyledger.config.cluster import Role
-from skyledger.pipeline import ExcludeJob
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.release import CandidateSelection
-from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.specs.pipeline import ExternalInputSpec
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import ReleaseRefusedError
-from skyledger.worker.completions import CompletionBuffer
 from skyledger.worker.external_inputs import FileHasher
 from tests.simulation.invariants.reuse import read_accepted_rows
 from tests.simulation.loop import get_current_process
@@ -28,7 +22,7 @@ from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, SITES
 from tests.simulation.successors import build_variant_plan, submit_plan
 from tests.simulation.test_file_conflicts import CONFLICT, replace_digest
-from tests.simulation.test_successors import FAST, add_readers, check_release, list_patch_inputs
+from tests.simulation.test_successors import FAST, add_readers, check_release
 
 SETTINGS = FAST | {"worker_count": 2}
 
@@ -41,10 +35,6 @@ def build_plan(cluster, stage_name="image", **keys):
 
 def read_rows(cluster):
     return read_accepted_rows(cluster.monitor.files, cluster.campaign)
-
-
-async def read_operations(cluster, release):
-    return json.loads(await cluster.operators[LYRA].stores.read_file(release.documents["operations.json"]))
 
 
 async def wait_for_computed_jobs(cluster):
@@ -64,94 +54,6 @@ def write_flats(directory):
         for detector in range(2):
             (directory / f"{site}-{detector}").write_text(f"flat {detector}")
     return ExternalInputSpec({site: f"{directory}/{site}-{{detector}}" for site in SITES})
-
-
-@pytest.mark.slow
-@simulate_cluster(**SETTINGS)
-async def test_new_environment_reruns_its_stage_unless_the_old_one_is_accepted(cluster):
-    await run_campaign(cluster, "a", plan := build_plan(cluster))
-    patches = list_patch_inputs(plan).keys()
-    (digest,) = {row["environment_digest"] for key, row in read_rows(cluster).items() if key in patches}
-    cluster.pipeline.describe_environment = lambda _, stage_name: (
-        "new" if stage_name == "patch" else "initial"
-    )
-    waiver = build_plan(cluster, "patch", reuse_environments=(digest[:12],))
-    assert await run_campaign(cluster, "b", waiver, reuse_from="a") == set()
-    assert await run_campaign(cluster, "c", plan, reuse_from="b") == patches
-
-
-@pytest.mark.slow
-@simulate_cluster(**SETTINGS)
-async def test_unrecorded_environment_is_reused_only_on_request(cluster):
-    with mock.patch("skyledger.worker.completions.CompletionBuffer._confirm_environment", return_value=""):
-        all_jobs = await run_campaign(cluster, "a", plan := build_plan(cluster))
-    waiver = build_plan(cluster, reuse_environments=("unrecorded",))
-    assert await run_campaign(cluster, "b", waiver, reuse_from="a") == list_patch_inputs(plan).keys()
-    assert await run_campaign(cluster, "c", plan, reuse_from="b") == all_jobs
-
-
-@pytest.mark.slow
-@simulate_cluster(**SETTINGS)
-async def test_mixed_fleet_reuses_only_the_accepted_environments(cluster):
-    cluster.pipeline.describe_environment = lambda worker, _: worker
-    await run_campaign(cluster, "a", plan := build_plan(cluster))
-    rows = read_rows(cluster)
-
-    def accept_environments(jobs):
-        digests = tuple(sorted({rows[key]["environment_digest"] for key in jobs}))
-        stages = {
-            name: replace(stage, reuse_environments=digests) for name, stage in plan.pipeline.stages.items()
-        }
-        return dataclasses.replace(plan, pipeline=replace(plan.pipeline, **stages))
-
-    assert await run_campaign(cluster, "b", accept_environments(rows), reuse_from="a") == set()
-    problems = (await cluster.operators[LYRA].get_status()).problem_details
-    assert ProblemKind.ENVIRONMENTS in {problem.kind for problem in problems}
-
-    outdated = rows[max(rows, key=len)]["worker"].rpartition(".")[0]
-    outdated_jobs = {key for key, row in rows.items() if row["worker"].startswith(f"{outdated}.")}
-    assert (
-        await run_campaign(cluster, "c", accept_environments(rows.keys() - outdated_jobs), reuse_from="b")
-        == add_readers(plan, outdated_jobs)
-        != rows.keys()
-    )
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("restart_s", [0, 15])
-def test_one_outdated_worker_keeps_no_result_reusable(restart_s):
-    @simulate_cluster(**SETTINGS)
-    async def run_script(cluster):
-        all_jobs = await run_campaign(cluster, "a", plan := build_plan(cluster))
-        row = read_rows(cluster)[max(all_jobs)]
-        outdated = row["worker"].rpartition(".")[0]
-        cluster.pipeline.describe_environment = lambda worker, _: "initial" if worker == outdated else "new"
-        if restart_s:
-            (upgraded,) = (
-                host for host in cluster.list_hosts(row["site"], Role.WORKER) if host.name != outdated
-            )
-            upgraded.kill()
-            asyncio.get_running_loop().call_later(restart_s, upgraded.start)
-            await asyncio.sleep(restart_s - 4)
-        assert await run_campaign(cluster, "b", plan, reuse_from="a") == all_jobs
-
-    run_script()
-
-
-@pytest.mark.slow
-@simulate_cluster(**SETTINGS)
-async def test_site_without_workers_reuses_nothing_until_one_starts(cluster):
-    await run_campaign(cluster, "a", plan := build_plan(cluster))
-    for worker in (workers := cluster.list_hosts(role=Role.WORKER)):
-        worker.kill()
-    await submit_plan(cluster, "b", plan, reuse_from="a")
-    await asyncio.sleep(15)
-    status = await cluster.operators[LYRA].get_status()
-    assert status.done_job_count == 0
-    assert ProblemKind.NO_WORKERS in {problem.kind for problem in status.problem_details}
-    for worker in workers:
-        worker.start()
-    assert await wait_for_computed_jobs(cluster) == set()
 
 
 @pytest.mark.slow
@@ -277,103 +179,6 @@ def test_outdated_copy_blocks_the_release_until_a_successor_corrects_it(tmp_path
         mock.patch("skyledger.release.external_inputs.MAX_PASS_ENTRIES", 8),
     ):
         run_script()
-
-
-@pytest.mark.slow
-@simulate_cluster(**SETTINGS)
-async def test_release_with_an_outdated_workers_results_needs_an_operators_decision(cluster):
-    plan = build_plan(cluster)
-    plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=4))
-    cluster.pipeline.describe_environment = lambda worker, _: worker.partition("-")[0]  # Sites may differ.
-    await run_campaign(cluster, "a", plan)
-    await cluster.publish_release()
-
-    cluster.pipeline.describe_environment = lambda worker, _: worker
-    await run_campaign(cluster, "b", plan, reuse_from="a")
-    with pytest.raises(ReleaseRefusedError, match="2 environments with different software") as refusal:
-        await publish_release(cluster.operators[LYRA])
-    assert refusal.value.is_permanent
-    release = await publish_release(cluster.operators[LYRA], allows_mixed_software=True)
-    assert (await read_operations(cluster, release))["allowed_software_mixtures"] == refusal.value.reasons[
-        :-1
-    ]
-
-    cluster.pipeline.describe_environment = lambda *_: "upgraded"
-    await run_campaign(cluster, "c", plan, reuse_from="b")
-    assert "allowed_software_mixtures" not in await read_operations(cluster, await cluster.publish_release())
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("digests", "reason"),
-    [
-        (["0" * 64, "unrecorded-" + "0" * 16], None),
-        (["", ""], None),
-        (["0" * 64, "unrecorded-" + "1" * 16], "2 environments"),
-        (["0" * 64, ""], "could not inspect"),
-        (["changed", "changed"], "changed while jobs ran"),
-    ],
-)
-def test_release_compares_the_software_of_results_that_are_not_reusable(monkeypatch, digests, reason):
-    @simulate_cluster(**SETTINGS)
-    async def run_script(cluster):
-        plan = build_plan(cluster)
-        plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=4))
-        await run_campaign(cluster, "a", plan)
-        if reason:
-            with pytest.raises(ReleaseRefusedError, match=reason):
-                await publish_release(cluster.operators[LYRA])
-        await publish_release(cluster.operators[LYRA], allows_mixed_software=bool(reason))
-
-    values = itertools.cycle(digests)
-    monkeypatch.setattr(CompletionBuffer, "_confirm_environment", lambda _: next(values))
-    run_script()
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("accepted", "digests", "is_refused"),
-    [
-        ("1" * 12, ["0" * 64, "1" * 64], False),
-        ("1" * 12, ["0" * 64, "1" * 64, "unrecorded-" + "2" * 16], True),
-        ("1" * 12, ["0" * 64, "1" * 64, "2" * 48 + "1" * 16], True),  # Another variable, then an upgrade.
-        ("unrecorded", ["0" * 64, ""], False),
-        ("unrecorded", ["0" * 64, "unrecorded-" + "1" * 16], True),
-    ],
-)
-def test_reuse_environments_exempts_only_the_accepted_software(monkeypatch, accepted, digests, is_refused):
-    @simulate_cluster(**SETTINGS)
-    async def run_script(cluster):
-        plan = build_plan(cluster, reuse_environments=(accepted,))
-        patch = replace(plan.pipeline.patch, reuse_environments=(accepted,))
-        plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, patch=patch, code_digest_version=4))
-        await run_campaign(cluster, "a", plan)
-        if is_refused:
-            with pytest.raises(ReleaseRefusedError, match="2 environments"):
-                await publish_release(cluster.operators[LYRA])
-        await publish_release(cluster.operators[LYRA], allows_mixed_software=is_refused)
-
-    values = itertools.cycle(digests)
-    monkeypatch.setattr(CompletionBuffer, "_confirm_environment", lambda _: next(values))
-    run_script()
-
-
-@pytest.mark.slow
-@simulate_cluster(**SETTINGS)
-async def test_release_compares_the_software_of_jobs_that_exclude_themselves(cluster):
-    def exclude_job(key):
-        if len(key) == 2 and get_current_process().name == outdated_worker:
-            raise ExcludeJob("saturated")
-
-    outdated_worker = cluster.list_hosts(LYRA, Role.WORKER)[0].name
-    plan = build_plan(cluster)
-    plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=4))
-    cluster.pipeline.describe_environment = lambda *pair: str(pair == (outdated_worker, "image"))
-    cluster.pipeline.on_start = exclude_job
-    await run_campaign(cluster, "a", plan)
-    with pytest.raises(ReleaseRefusedError, match=r"image results .* 2 environments"):
-        await publish_release(cluster.operators[LYRA])
-    await publish_release(cluster.operators[LYRA], allows_mixed_software=True)
 
 
 @pytest.mark.slow

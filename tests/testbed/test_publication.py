@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from skyledger.release.environments import MIXTURE_REMEDY
+from skyledger.protocol.software import MIXTURE_REMEDY
 from skyledger.system.errors import ReleaseRefusedError
 from skyledger.testbed.publication import Publisher
 
@@ -13,7 +13,7 @@ from skyledger.testbed.publication import Publisher
 def test_refusal_of_mixed_software_names_no_option():
     testbed = mock.Mock(**{"scenario.sites": ["lyra"]})
     publisher = Publisher(testbed, mock.Mock(wait_until=mock.AsyncMock(return_value="lyra")))
-    refusal = ReleaseRefusedError(["different software", MIXTURE_REMEDY], is_permanent=True)
+    refusal = ReleaseRefusedError(["different software", f"next step: {MIXTURE_REMEDY}"], is_permanent=True)
     with (
         mock.patch.object(publisher, "_publish_while_live", side_effect=refusal),
         pytest.raises(ReleaseRefusedError, match=r"different software\n.*repeat the run") as raised,

@@ -11,12 +11,14 @@ from skyledger.cli.common import (
     JsonOption,
     ReasonOption,
     SiteOption,
+    print_diagnostic,
     print_json,
     run_as_operator,
 )
 from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
 from skyledger.client.reuse_review import check_update_reuse
+from skyledger.client.software_review import describe_unobserved_stages
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
@@ -36,6 +38,8 @@ def update_pipeline(
     """Run the jobs that are not yet done with the file's pipeline. Failed jobs get new attempts."""
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
+    for warning in describe_unobserved_stages(pipeline):
+        print_diagnostic(f"warning: {warning}")
 
     async def commit_update(client: OperatorClient) -> tuple[str, str]:
         await client.confirm_ledger()

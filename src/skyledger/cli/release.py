@@ -31,6 +31,7 @@ from skyledger.net.rpc import RpcError
 from skyledger.protocol.operator import CampaignRecords, Status
 from skyledger.protocol.records import Release
 from skyledger.protocol.row_accounts import RowAccount
+from skyledger.protocol.software import Waivers
 from skyledger.release.accounting.descriptions import describe_row_accounts
 from skyledger.release.audit.release import VerificationReport
 from skyledger.release.export import export_release
@@ -55,6 +56,12 @@ MixedSoftwareOption = Annotated[
         "--allow-mixed-software", help="Accept results that one site computed with different software."
     ),
 ]
+UnobservedOption = Annotated[
+    bool,
+    typer.Option(
+        "--allow-unobserved", help="Accept results whose software was neither observed nor declared."
+    ),
+]
 RootDigestOption = Annotated[str | None, typer.Option(help="Expected root digest, in hexadecimal.")]
 
 
@@ -63,12 +70,15 @@ def run_check(
     site: SiteOption = None,
     campaign: CampaignOption = None,
     allows_mixed_software: MixedSoftwareOption = False,
+    allows_unobserved: UnobservedOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """List every reason why the release would be refused. Publishes nothing."""
 
     async def check_campaign(client: OperatorClient) -> tuple[Status, CampaignRecords, dict[str, RowAccount]]:
-        name, accounts = await check_release(client, campaign, allows_mixed_software=allows_mixed_software)
+        name, accounts = await check_release(
+            client, campaign, waivers=Waivers(allows_mixed_software, allows_unobserved)
+        )
         return await client.get_status(name), await client.get_records(name), accounts
 
     status, records, accounts = run_as_operator(cluster_path, site, check_campaign)
@@ -107,6 +117,7 @@ def run_publish(
         create_duration_option("--timeout", "Seconds after which --wait ends. Default: never.", min_s=0.1),
     ] = None,
     allows_mixed_software: MixedSoftwareOption = False,
+    allows_unobserved: UnobservedOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Commit the release to the ledger, or list every reason for refusing it."""
@@ -116,10 +127,16 @@ def run_publish(
     async def publish_campaign(client: OperatorClient) -> tuple[str, Release]:
         if wait:
             return await publish_when_complete(
-                client, campaign, print_diagnostic, timeout_s, allows_mixed_software=allows_mixed_software
+                client,
+                campaign,
+                print_diagnostic,
+                timeout_s,
+                waivers=Waivers(allows_mixed_software, allows_unobserved),
             )
         name = await resolve_release_campaign(client, campaign)
-        return name, await publish_release(client, name, allows_mixed_software=allows_mixed_software)
+        return name, await publish_release(
+            client, name, waivers=Waivers(allows_mixed_software, allows_unobserved)
+        )
 
     async def publish_and_read_accounts(
         client: OperatorClient,

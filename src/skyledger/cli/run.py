@@ -7,13 +7,16 @@ from typing import Annotated
 
 import typer
 
-from skyledger.cli.common import JsonOption, format_catalog_rows, print_json, run_coroutine
+from skyledger.cli.common import JsonOption, format_catalog_rows, print_diagnostic, print_json, run_coroutine
 from skyledger.cli.signals import cancel_on_signal
+from skyledger.client.software_review import describe_unobserved_stages
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario, load_scenario
 from skyledger.pipeline.loader import verify_pipeline
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.release.accounting.descriptions import describe_row_accounts
+from skyledger.release.environments import decode_software_report
+from skyledger.release.layout import SOFTWARE_PATH
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.cluster import TestbedOptions
 from skyledger.testbed.disks import remove_path
@@ -64,6 +67,8 @@ def run_scenario_file(
         if verify:
             verify_output(report, output_directory)
     paths = OutputPaths(output_directory)
+    for note in decode_software_report({SOFTWARE_PATH: (paths.release / SOFTWARE_PATH).read_bytes()}).notes:
+        print_diagnostic(f"warning: {note}")
     if verify:
         remove_path(paths.previous_release)
     if as_json:
@@ -75,6 +80,8 @@ def run_scenario_file(
 def _check_pipeline(scenario: Scenario) -> None:
     """Raise `InputError` if the pipeline cannot be loaded, since the workers would wait for its code."""
     spec = pin_pipeline(resolve_pipeline(scenario.campaign.pipeline), scenario.directory)
+    for warning in describe_unobserved_stages(spec, refuses_release=False):
+        print_diagnostic(f"warning: {warning}")
     sys.path.append(scenario.directory)
     directory = Path(scenario.directory)
     pipeline = verify_pipeline(spec, spec.list_permissions(), directory)

@@ -21,18 +21,18 @@ from skyledger.cli.signals import cancel_on_signal
 from skyledger.client.ancestors import read_ancestry
 from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
-from skyledger.client.path_columns import list_undeclared_columns
 from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
 from skyledger.client.reuse_review import find_reuse_warnings
+from skyledger.client.software_review import describe_unobserved_stages
 from skyledger.client.succession import Ancestry
 from skyledger.client.supersession import commit_submission
 from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.pipeline.row_access import find_accessed_columns
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
 from skyledger.protocol.operator import SubmitRequest
+from skyledger.release.source_software import add_source_software
 from skyledger.system.errors import InputError
 
 
@@ -57,14 +57,13 @@ def submit_campaign(
     """Plan a campaign and start it on a running cluster. Safe to repeat."""
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
+    for warning in describe_unobserved_stages(pipeline):
+        print_diagnostic(f"warning: {warning}")
 
     async def prepare_submission(client: OperatorClient) -> tuple[Ancestry, Plan, SubmitRequest, bytes]:
         ancestry = await read_ancestry(client, config, supersedes=supersedes or is_dry_run)
         plan = replace(await asyncio.to_thread(build_plan, config, ancestry.base_shards), pipeline=pipeline)
-        if ancestry.sources:
-            accessed_columns = find_accessed_columns(pipeline, campaign_path.parent)
-            columns = await asyncio.to_thread(list_undeclared_columns, plan, accessed_columns)
-            ancestry = replace(ancestry, undeclared_columns=columns)
+        ancestry = await add_source_software(client, ancestry, pipeline, is_dry_run=is_dry_run)
         request, contents = await client.build_submission(config, plan, ancestry)
         if reuse := request.spec.reuse:
             for warning in dict.fromkeys(find_reuse_warnings(ancestry, reuse, pipeline)):
@@ -121,16 +120,15 @@ def _format_estimate(estimate: ReuseEstimate) -> Iterator[str]:
         sample = (
             f" from {estimate.sampled_fraction:.1%} of the shards" if estimate.sampled_fraction < 1 else ""
         )
-        yield (
-            f"estimated reuse of {', '.join(estimate.sources)}{sample}, "
-            "if environments and external inputs are unchanged:"
-        )
+        yield f"estimated reuse of {', '.join(estimate.sources)}{sample}:"
     for name, stage in estimate.stages.items():
+        unverified = f", {stage.unverified_job_count:,} unverified" if stage.unverified_job_count else ""
         yield (
             f"{stage.job_count:,} {name} jobs: {stage.reused_job_count:,} reused, "
-            f"{stage.excluded_job_count:,} excluded, {stage.run_job_count:,} run"
+            f"{stage.excluded_job_count:,} excluded, {stage.run_job_count:,} run{unverified}"
         )
         yield from (f"  {count:,} run because {reason}" for reason, count in stage.reasons.items())
+        yield from (f"  unverified jobs are reused only if {condition}" for condition in stage.conditions)
 
 
 async def _check_same_campaign(client: OperatorClient, config: CampaignConfig, campaign_path: Path) -> None:

@@ -35,6 +35,7 @@ from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CampaignSpec
+from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
@@ -335,10 +336,10 @@ class OperatorClient:
         return f"none of {', '.join(nodes)} answers{cause}"
 
     async def request_publication(
-        self, campaign: str, *, is_check_only: bool, allows_mixed_software: bool = False
+        self, campaign: str, *, is_check_only: bool, waivers: Waivers = NO_WAIVERS
     ) -> operator.PublishReply:
         """After an `RpcError` the result is unknown."""
-        request = operator.PublishRequest(campaign, is_check_only, get_operator_name(), allows_mixed_software)
+        request = operator.PublishRequest(campaign, is_check_only, get_operator_name(), waivers)
         send_request = partial(
             self.call_leader, operator.PUBLISH_RELEASE, request, call_timeout_s=COMMAND_TIMEOUT_S
         )

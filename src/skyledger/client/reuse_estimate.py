@@ -1,4 +1,4 @@
-"""Estimates from the plans and the ledger which jobs a successor will reuse.
+"""Estimates from the plans, the ledger and the workers' answers which jobs a successor will reuse.
 
 It reads only the manifests of blocks whose rows differ in an origin that decides their reuse.
 """
@@ -14,15 +14,15 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from cachetools import LRUCache
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.client.operator import OperatorClient
-from skyledger.client.reuse_review import lacks_environment
 from skyledger.client.succession import Ancestor, Ancestry
-from skyledger.formats.columns import decode_strings
+from skyledger.formats.columns import decode_strings, get_null_mask
 from skyledger.formats.digests import hash_input_keys
 from skyledger.formats.manifest import Manifest
-from skyledger.formats.reused_rows import factorize_versions
+from skyledger.formats.software import factorize_uses
 from skyledger.ledger.exclusions import get_operator_exclusions
 from skyledger.net.rpc import RpcError
 from skyledger.plan.arrays import IntArray
@@ -33,8 +33,15 @@ from skyledger.protocol.control import ExcludeJobs
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.operator import SubmitRequest
 from skyledger.protocol.records import BlockRecord
+from skyledger.protocol.software import (
+    FIND_REUSE_OBSTACLES,
+    REUSE_QUERY_TIMEOUT_S,
+    DigestKey,
+    ReuseQuery,
+    SoftwareUse,
+)
 from skyledger.specs.reuse import STAGE_NAMES, RerunRule, ReuseSpec, StageName
-from skyledger.system.concurrency import process_items
+from skyledger.system.concurrency import gather_results, process_items
 
 MAX_EXAMINED_JOBS = 16_000_000  # A larger plan is sampled by shard.
 MAX_CACHED_BLOCKS = 1024
@@ -45,7 +52,9 @@ class _Outcome(enum.IntEnum):
     """Among several sources, the lowest applies."""
 
     REUSED = 0
+    UNVERIFIED = enum.auto()  # Reused only if a comparison after the submission succeeds.
     RERUN = enum.auto()
+    SOFTWARE_CHANGED = enum.auto()
     FILES_ELSEWHERE = enum.auto()
     INPUT_RUNS = enum.auto()
     INPUTS_CHANGED = enum.auto()
@@ -73,6 +82,8 @@ class StageEstimate(msgspec.Struct, frozen=True):
     excluded_job_count: int
     run_job_count: int
     reasons: dict[str, int]  # The number of jobs that run for each reason.
+    unverified_job_count: int  # In none of the other counts. They are reused only on `conditions`.
+    conditions: list[str]
 
 
 class ReuseEstimate(msgspec.Struct, frozen=True):
@@ -87,8 +98,15 @@ class ReuseEstimate(msgspec.Struct, frozen=True):
     stages: dict[StageName, StageEstimate]
 
 
+class _RowOrigin(NamedTuple):
+    campaign: str
+    site: str
+    version: str
+    use: SoftwareUse | None  # None if it is unknown.
+
+
 class _RowOrigins(NamedTuple):
-    origins: list[tuple[str, str, str]]  # The campaign, site and pipeline version that ran a job.
+    origins: list[_RowOrigin | None]  # None stands for an excluded job.
     codes: IntArray  # By job: an index into `origins`.
 
 
@@ -100,9 +118,25 @@ async def estimate_reuse(
             contents = await client.stores.read_file(item[0], list(item[1]))
             estimator.row_origins[item[0]] = await asyncio.to_thread(_decode_origins, contents)
 
+    async def ask_site(site: str, stage: str, uses: list[SoftwareUse]) -> None:
+        assert request.spec.reuse is not None
+        query = ReuseQuery(plan.pipeline, request.spec.reuse, stage, uses)
+        with contextlib.suppress(RpcError):  # Those results then count as unverified.
+            obstacles = await client.call_leader(
+                FIND_REUSE_OBSTACLES, query, site=site, call_timeout_s=2 * REUSE_QUERY_TIMEOUT_S
+            )
+            estimator.obstacles[site, stage].update(
+                zip((use.digest_key for use in uses), obstacles, strict=True)
+            )
+
     shard_stride = math.ceil(plan.graph.image_job_count / MAX_EXAMINED_JOBS)
     estimator = await asyncio.to_thread(_Estimator, ancestry, plan, request, list(client.cluster.sites))
     stages = await asyncio.to_thread(estimator.estimate_stages, shard_stride)
+    if estimator.needed_uses:
+        await gather_results(
+            ask_site(*key, list(uses.values())) for key, uses in estimator.needed_uses.items()
+        )
+        stages = await asyncio.to_thread(estimator.estimate_stages, shard_stride)
     if estimator.mixed_manifests:
         await process_items(read_origins, list(estimator.mixed_manifests.items()), MAX_CONCURRENT_READS)
         stages = await asyncio.to_thread(estimator.estimate_stages, shard_stride)
@@ -123,10 +157,20 @@ class _Estimator:
             FileRef, Sequence[str]
         ] = {}  # With their holders. These need `row_origins`.
         self.row_origins: dict[FileRef, _RowOrigins] = {}
+        # By site and stage, then by `SoftwareUse.digest_key`: the questions for workers, and their answers.
+        self.needed_uses: defaultdict[tuple[str, str], dict[DigestKey, SoftwareUse]] = defaultdict(dict)
+        self.obstacles: defaultdict[tuple[str, str], dict[DigestKey, str | None]] = defaultdict(dict)
+        self._first_obstacles: dict[str, str] = {}  # By stage.
+        self._conditions: defaultdict[str, dict[str, None]] = defaultdict(dict)  # By stage.
+        self._block_uses: defaultdict[tuple[str, int], list[SoftwareUse]] = defaultdict(list)
+        for name, totals in ancestry.uses.items():
+            for use, _, blocks in totals:
+                reused = replace(use, reused_from=use.reused_from or name)
+                for block in blocks:
+                    self._block_uses[name, block].append(reused)
         self._plan = plan
         self._owners = request.owners
         self._sites = sites
-        self._undeclared_columns = ancestry.undeclared_columns
         self._reuse = request.spec.reuse or ReuseSpec((), ())
         self._expander = PlanExpander(plan)
         self._sources = [(item, PlanMatcher(self._expander, item.expander)) for item in ancestry.sources]
@@ -134,11 +178,6 @@ class _Estimator:
         self._differences = {
             (origin.campaign, origin.pipeline.version, stage): self._reuse.list_differences(
                 plan.pipeline, origin, stage
-            )
-            + (
-                ["environment, which was not recorded"]
-                if lacks_environment(plan.pipeline, origin, stage)
-                else []
             )
             for origin in self._reuse.origins
             for stage in STAGE_NAMES
@@ -150,7 +189,8 @@ class _Estimator:
                 self._exclusions[job_set.block] |= BitMap.deserialize(job_set.jobs)
 
     def estimate_stages(self, shard_stride: int) -> dict[StageName, StageEstimate]:
-        self._outcomes.clear()
+        for table in (self._outcomes, self.mixed_manifests, self._first_obstacles, self._conditions):
+            table.clear()
         graph, counts = self._plan.graph, np.zeros((len(STAGE_NAMES), len(_Outcome)))
         for shard in range(0, graph.shard_count, shard_stride):
             for block in (shard, *graph.inputs[shard]):
@@ -168,11 +208,16 @@ class _Estimator:
         changes = (name for key, names in self._differences.items() if key[2] == stage for name in names)
         descriptions = {_Outcome.STAGE_CHANGED: f"the stage differs in {', '.join(dict.fromkeys(changes))}"}
         descriptions |= _REASONS
-        if stage == "image" and self._undeclared_columns:
-            descriptions[_Outcome.RERUN] = f"row.{self._undeclared_columns[0]} locates undeclared files"
+        descriptions[_Outcome.SOFTWARE_CHANGED] = self._first_obstacles.get(stage, "")
         reasons = {text: counts[outcome] for outcome, text in descriptions.items() if counts[outcome]}
         return StageEstimate(
-            job_count, counts[_Outcome.REUSED], counts[_Outcome.EXCLUDED], sum(reasons.values()), reasons
+            job_count,
+            counts[_Outcome.REUSED],
+            counts[_Outcome.EXCLUDED],
+            sum(reasons.values()),
+            reasons,
+            counts[_Outcome.UNVERIFIED],
+            list(self._conditions[stage]) if counts[_Outcome.UNVERIFIED] else [],
         )
 
     def _classify_block(self, block: int) -> IntArray:
@@ -203,36 +248,72 @@ class _Estimator:
         if record.seal is None:
             return np.full(len(pairs.jobs), _Outcome.UNACCEPTED, np.int8)
         stage, rows = self._plan.graph.get_stage_name(block), self.row_origins.get(record.seal.manifest)
-        origins = (
-            rows.origins
-            if rows
-            else [
-                (campaign, site, version)
-                for campaign, version in ancestor.list_origins(record.seal)
-                # Any site may have run a reused row.
-                for site in ([record.owner] if campaign == ancestor.name else self._sites)
-            ]
+        origins = rows.origins if rows else self._list_block_origins(ancestor, record)
+        has_files = self._owners[block] in (record.holders if stage == "patch" else [record.owner])
+        by_origin = np.array(
+            [self._classify_origin(origin, block, pairs, rules, has_files=has_files) for origin in origins]
         )
-        by_origin = np.array([self._classify_origin(origin, block, pairs, rules) for origin in origins])
         if rows:
             outcomes = by_origin[rows.codes[pairs.other_jobs], np.arange(len(pairs.jobs))]
         elif (by_origin != (outcomes := by_origin.max(axis=0))).any():
             self.mixed_manifests[record.seal.manifest] = record.holders
-        if self._owners[block] not in (record.holders if stage == "patch" else [record.owner]):
-            outcomes[outcomes == _Outcome.REUSED] = _Outcome.FILES_ELSEWHERE
         outcomes[np.isin(pairs.other_jobs, _list_excluded_jobs(record))] = _Outcome.UNACCEPTED
         return np.asarray(outcomes)
 
+    def _list_block_origins(self, ancestor: Ancestor, record: BlockRecord) -> list[_RowOrigin | None]:
+        """Return every origin that a row of the accepted block may have, besides operators' exclusions."""
+        assert record.seal is not None
+        uses = self._block_uses.get((ancestor.name, record.block), ())
+        known: list[tuple[str, str, SoftwareUse | None]] = [
+            (use.reused_from or "", use.version, use) for use in uses
+        ]
+        origins: list[_RowOrigin | None] = [
+            _RowOrigin(campaign, site, version, use)
+            for campaign, version, use in known
+            or [(*pair, None) for pair in ancestor.list_origins(record.seal)]
+            # Any site may have run a reused row.
+            for site in ([record.owner] if campaign == ancestor.name else self._sites)
+        ]
+        return origins + [None] * (record.seal.excluded_job_count > len(_list_excluded_jobs(record)))
+
+    def _classify_software(self, origin: _RowOrigin, block: int) -> _Outcome:
+        site, stage = self._owners[block], self._plan.graph.get_stage_name(block)
+        spec = self._plan.pipeline.stages[stage]
+        obstacle, condition = None, "their records, which were unreachable, still hold"
+        if spec.is_synthetic and self._reuse.get_origin(origin.campaign, origin.version).pipeline.has_records:
+            obstacle = ""
+        elif use := origin.use:
+            self.needed_uses[site, stage].setdefault(use.digest_key, replace(use, stage=stage))
+            obstacle = self.obstacles[site, stage].get(use.digest_key)
+            condition = f"the software of {site} is unchanged, for which no worker there has answered"
+        if obstacle:
+            self._first_obstacles.setdefault(stage, obstacle)
+            return _Outcome.SOFTWARE_CHANGED
+        if obstacle == "":
+            if not spec.external_inputs:
+                return _Outcome.REUSED
+            condition = "their external inputs are unchanged, which workers compare after the submission"
+        self._conditions[stage][condition] = None
+        return _Outcome.UNVERIFIED
+
     def _classify_origin(
-        self, origin: tuple[str, str, str], block: int, pairs: JobPairs, rules: Sequence[RerunRule]
+        self,
+        origin: _RowOrigin | None,
+        block: int,
+        pairs: JobPairs,
+        rules: Sequence[RerunRule],
+        *,
+        has_files: bool,
     ) -> IntArray:
-        """Return the outcomes if all earlier results had this campaign, site and version."""
-        campaign, _, version = origin
-        if self._differences[campaign, version, self._plan.graph.get_stage_name(block)]:
+        """Return the outcomes if all earlier results had `origin`."""
+        if origin is None:
+            return np.full(len(pairs.jobs), _Outcome.UNACCEPTED, np.int8)
+        if self._differences[origin.campaign, origin.version, self._plan.graph.get_stage_name(block)]:
             return np.full(len(pairs.jobs), _Outcome.STAGE_CHANGED, np.int8)
-        outcomes = np.full(len(pairs.jobs), _Outcome.REUSED, np.int8)
+        outcome = self._classify_software(origin, block) if has_files else _Outcome.FILES_ELSEWHERE
+        outcomes = np.full(len(pairs.jobs), outcome, np.int8)
         for rule in rules:
-            if rule.matches_origin(*origin):
+            if rule.matches_origin(origin.campaign, origin.site, origin.version):
                 if rule.exposures:
                     is_selected = select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]
                     outcomes[is_selected] = _Outcome.RERUN
@@ -260,10 +341,15 @@ class _Estimator:
         is_changed = (
             digests[pairs.jobs] != hash_input_keys(earlier, earlier_keys, was_excluded)[pairs.other_jobs]
         )
-        will_run = (image_outcomes != _Outcome.REUSED) & ~is_excluded
+        will_run = (image_outcomes > _Outcome.UNVERIFIED) & ~is_excluded
         has_new_input = np.logical_or.reduceat(will_run[inputs.images], inputs.offsets[:-1])[pairs.jobs]
+        may_run = (image_outcomes == _Outcome.UNVERIFIED)[inputs.images]
+        if (has_unverified_input := np.logical_or.reduceat(may_run, inputs.offsets[:-1])[pairs.jobs]).any():
+            self._conditions[self._plan.graph.get_stage_name(shard)]["their inputs are reused"] = None
         return np.select(
-            [is_changed, has_new_input], [_Outcome.INPUTS_CHANGED, _Outcome.INPUT_RUNS], _Outcome.REUSED
+            [is_changed, has_new_input, has_unverified_input],
+            [_Outcome.INPUTS_CHANGED, _Outcome.INPUT_RUNS, _Outcome.UNVERIFIED],
+            _Outcome.REUSED,
         )
 
 
@@ -273,10 +359,15 @@ def _list_excluded_jobs(record: BlockRecord) -> IntArray:
 
 def _decode_origins(contents: bytes) -> _RowOrigins:
     table = (manifest := Manifest(contents)).read_all_columns()
-    (pairs, pair_codes), (sites, site_codes) = factorize_versions(table), decode_strings(table["site"])
-    values, codes = np.unique(pair_codes * len(sites) + site_codes, return_inverse=True)
-    origins = []
-    for value in values.tolist():
-        campaign, version = pairs[value // len(sites)]
-        origins.append((campaign or manifest.header.campaign, sites[value % len(sites)], version))
+    uses, use_codes = factorize_uses(table, manifest.records, manifest.header.site, "")
+    sites, site_codes = decode_strings(table["site"])
+    row_codes = np.where(get_null_mask(table["exclusion_reason"]), use_codes * len(sites) + site_codes, -1)
+    values, codes = np.unique(row_codes, return_inverse=True)
+
+    def describe_origin(code: int) -> _RowOrigin:
+        use = uses[code // len(sites)]
+        campaign = use.reused_from or manifest.header.campaign
+        return _RowOrigin(campaign, sites[code % len(sites)], use.version, replace(use, reused_from=campaign))
+
+    origins = [None if value < 0 else describe_origin(value) for value in values.tolist()]
     return _RowOrigins(origins, codes.astype(np.int32))

@@ -19,6 +19,7 @@ from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import Succession
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import BlockRecord, SuccessionKeys
+from skyledger.protocol.release import UseTotal
 from skyledger.specs.reuse import (
     Origin,
     RerunRule,
@@ -51,9 +52,10 @@ class Ancestry:
     superseded: Ancestor | None = None
     rejections: Mapping[str, tuple[RerunRule, ...]] = field(default_factory=dict)  # Earlier rules, by source.
     campaign_count: int = 0  # The number of campaigns that `rejections` covers.
-    # Columns that locate files without a recorded digest. Any one prevents the reuse of image results.
-    undeclared_columns: Sequence[str] = ()
     distant_predecessors: Sequence[DistantPredecessor] = ()  # Those with exclusions, nearest first.
+    uses: Mapping[str, list[UseTotal]] = field(default_factory=dict)  # By source, if they were read.
+    # By campaign, version and stage: one of the pipeline's files that its jobs read, and that has changed.
+    changed_files: Mapping[tuple[str, str, str], str] = field(default_factory=dict)
 
     @property
     def base_shards(self) -> Shards | None:
@@ -71,11 +73,8 @@ class Ancestry:
             _validate_rule(rule, plan, origins)
         for stage, versions in reuse_versions.items():
             origins = _waive_code(origins, stage, versions)
-        implied_rules = (RerunRule("image"),) if self.undeclared_columns else ()
         sources = tuple(
-            ReuseSource(
-                source.name, tuple(dict.fromkeys(self.rejections[source.name] + rules + implied_rules))
-            )
+            ReuseSource(source.name, tuple(dict.fromkeys(self.rejections[source.name] + rules)))
             for source in self.sources
         )
         return ReuseSpec(

@@ -158,14 +158,15 @@ def _concerns_jobs(problem: Problem) -> bool:
 
 def _list_release_problems(campaign: Campaign, reports: Mapping[str, AgedReport]) -> list[Problem]:
     """Every site compares all external inputs, so one report of a conflict suffices."""
-    problems = (
+    problems = [
         item
         for aged in reports.values()
         if aged.report.campaign == campaign.name
         for item in aged.report.problems
-    )
+    ]
     conflicts = [item for item in problems if item.kind == ProblemKind.EXTERNAL_INPUT]
-    return [*conflicts[:1], *find_release_problems(campaign)]
+    mixtures = [item for item in problems if item.kind == ProblemKind.ENVIRONMENTS and item.is_blocking]
+    return [*conflicts[:1], *mixtures, *find_release_problems(campaign)]
 
 
 def _count_accepted_jobs(campaign: Campaign, site: str) -> int:

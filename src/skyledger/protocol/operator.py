@@ -13,6 +13,7 @@ from skyledger.protocol.ledger import Succession
 from skyledger.protocol.problems import Problem, Severity, rank_problem
 from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
 from skyledger.protocol.row_accounts import RowAccount
+from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import Origin
 
@@ -234,7 +235,7 @@ class PublishRequest(Message, frozen=True):
     campaign: str
     is_check_only: bool
     operator: str = ""
-    allows_mixed_software: bool = False
+    waivers: Waivers = NO_WAIVERS
 
 
 class PublishReply(Message, frozen=True):

@@ -9,6 +9,7 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.software import NO_WAIVERS, SoftwareUse, Waivers
 from skyledger.specs.pipeline import PipelineSpec
 
 OBJECTS_PER_PATCH = 1 << 32  # object_id is the patch, then the row's index in its leaf.
@@ -37,17 +38,13 @@ class BuildRequest(Message, frozen=True):
     records: CampaignRecords
     stale_sites: list[str]
     is_check_only: bool
-    allows_mixed_software: bool = False
+    waivers: Waivers = NO_WAIVERS
 
 
-class EnvironmentUse(NamedTuple):
-    """A site's block has a result with these values in its row."""
-
-    site: str
-    stage: str
-    reused_from: str | None
-    version: str
-    digest: str
+class UseTotal(NamedTuple):
+    use: SoftwareUse
+    job_count: int
+    blocks: list[int]
 
 
 class SchemaSample(Message, frozen=True):
@@ -155,6 +152,7 @@ class AuditResult(msgspec.Struct, array_like=True):
     dropped_row_count: int = 0
     uncounted_block_count: int = 0  # Patch blocks with a job whose dropped rows are unknown.
     read_bytes: int = 0
+    software_uses: list[UseTotal] = []
 
 
 _OPERATOR = (Role.OPERATOR,)
@@ -181,10 +179,11 @@ FIND_CREDENTIALS = Method(
 LIST_ENVIRONMENTS = Method(
     "release.list_environments",
     list[AcceptedBlock],
-    list[EnvironmentUse],
+    list[UseTotal],
     _BUILDERS,
     _BUILDERS,
     is_cancellable=True,
+    allows_readers=True,
 )
 COMPARE_ROWS = Method(
     "release.compare_rows",

@@ -9,6 +9,7 @@ from skyledger.protocol.ledger import Receipt
 from skyledger.protocol.operator import FollowerLags, RefusedWorkers, Route, SlotUsage, StoreBytes, Transfer
 from skyledger.protocol.problems import Problem
 from skyledger.protocol.resources import Resources
+from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.storage import Availability
 
 OFFER_HOLD_S = 3.0
@@ -98,6 +99,7 @@ class SiteReport(Message, frozen=True):
     drain_return_counts: dict[str, int] = msgspec.field(default_factory=dict)  # Identify those drains.
     ledger_age_s: float = 0.0  # Since the site last had a ledger quorum. Infinite if its leader has had none.
     has_store_route: bool = False  # A probe between its stores and another site's has just succeeded.
+    own_file_uses: tuple[SoftwareUse, ...] = ()  # Their records show the site's copy of the pipeline's files.
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})

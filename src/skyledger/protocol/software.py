@@ -117,7 +117,18 @@ class FindingKind(enum.IntEnum):
 
 class Finding(Message, frozen=True):
     kind: FindingKind
+    site: str  # Empty for a difference between sites.
     text: str
+
+
+class Waivers(Message, frozen=True):
+    """The findings that an operator accepts for a release, which records them."""
+
+    allows_mixed_software: bool = False
+    allows_unobserved: bool = False
+
+
+NO_WAIVERS = Waivers()
 
 
 class ComparisonQuery(Message, frozen=True):

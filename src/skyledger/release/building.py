@@ -12,6 +12,7 @@ from skyledger.protocol.files import describe_document
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.records import Release
 from skyledger.protocol.release import BuildRequest, FileQuery, describe_file_conflict, list_input_names
+from skyledger.protocol.software import FindingKind
 from skyledger.release import hats, layout
 from skyledger.release.accepted import hash_release, list_accepted_blocks
 from skyledger.release.accounting.tasks import account_for_rows
@@ -23,7 +24,7 @@ from skyledger.release.collection.model import (
     list_table_names,
 )
 from skyledger.release.collection.schemas import choose_schema
-from skyledger.release.environments import check_software
+from skyledger.release.environments import SoftwareReport, build_software_report, check_findings
 from skyledger.release.external_inputs import find_stored_conflict
 from skyledger.release.leaf_index import index_tables, merge_leaf_records
 from skyledger.release.operations import build_operations
@@ -37,21 +38,23 @@ from skyledger.system.errors import ReleaseRefusedError
 
 async def build_release(stores: StoreClient, request: BuildRequest) -> PublishReply:
     """Return the release, with its documents stored at this site unless the request is only a check."""
-    records, mixtures = request.records, list[str]()
+    records = request.records
     try:
         with _collect_refusals() as continue_after_refusal:
             with continue_after_refusal():
                 _check_versions(records)
             with continue_after_refusal():
                 await _check_external_inputs(stores, request)
+            software, findings = await build_software_report(stores, request)
             with continue_after_refusal():
-                mixtures = await check_software(stores, request)
+                check_findings(findings, request)
             encoded_plan = await _read_encoded_plan(stores, request)
             with continue_after_refusal():
                 await check_sealed_reasons(stores, request, encoded_plan)
             with continue_after_refusal():
                 accounts = await account_for_rows(stores, request, encoded_plan)
-            contents = await build_documents(stores, request, records.spec.name, mixtures)
+            mixtures = [finding.text for finding in findings if finding.kind == FindingKind.CONFLICT]
+            contents = await build_documents(stores, request, records.spec.name, software, mixtures)
         contents[layout.ROW_ACCOUNTS_PATH] = layout.encode_json(accounts)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
@@ -68,13 +71,17 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
 
 
 async def build_documents(
-    stores: StoreClient, request: BuildRequest, collection_name: str, software_mixtures: Sequence[str] = ()
+    stores: StoreClient,
+    request: BuildRequest,
+    collection_name: str,
+    software: SoftwareReport,
+    software_mixtures: Sequence[str] = (),
 ) -> dict[str, bytes]:
     history_documents, catalog_documents = await gather_pair(
         asyncio.to_thread(_encode_history_documents, request.records, software_mixtures),
         _build_catalog_documents(stores, request, collection_name),
     )
-    return history_documents | catalog_documents
+    return history_documents | catalog_documents | {layout.SOFTWARE_PATH: layout.encode_json(software)}
 
 
 def describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Release:

@@ -19,6 +19,7 @@ from skyledger.protocol.release import BuildRequest, CandidateSelection, SkyCone
 from skyledger.release import layout
 from skyledger.release.accepted import get_release
 from skyledger.release.building import build_documents, describe_release
+from skyledger.release.environments import build_software_report
 from skyledger.system.errors import SkyledgerError
 
 NOTICE = "This is a candidate, not a release. It may be incomplete, and its results may be withdrawn."
@@ -49,7 +50,10 @@ async def load_release_root(
         blocks=[item if item.block in blocks else replace(item, seal=None) for item in records.blocks],
     )
     request = BuildRequest(records, stale_sites, is_check_only=True)
-    documents = await build_documents(client.stores, request, layout.format_candidate_name(records.spec.name))
+    software, _ = await build_software_report(client.stores, request)
+    documents = await build_documents(
+        client.stores, request, layout.format_candidate_name(records.spec.name), software
+    )
     documents[layout.CANDIDATE_PATH] = layout.encode_json(extent)
     return ReleaseRoot(replace(records, release=describe_release(records, documents)), documents, stale_sites)
 

@@ -1,126 +1,170 @@
-"""Refuses a release for which one site ran a stage with different software (R18.1).
-
-Digests have no order, so only an operator can tell an outdated worker from an equivalent one.
-"""
+"""software.json: which software produced a release's results, and whether they may be published (R18)."""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 
+import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
+from msgspec.structs import replace
+from pyroaring import BitMap
 
-from skyledger.formats.columns import decode_strings, get_null_mask
 from skyledger.formats.manifest import Manifest
-from skyledger.formats.reused_rows import REUSED_FROM, factorize_versions
+from skyledger.formats.software import NO_USE, USE_COLUMNS, factorize_uses
+from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.protocol.operator import CampaignRecords
-from skyledger.protocol.release import LIST_ENVIRONMENTS, AcceptedBlock, BuildRequest, EnvironmentUse
+from skyledger.protocol.release import LIST_ENVIRONMENTS, AcceptedBlock, BuildRequest, UseTotal
+from skyledger.protocol.software import (
+    MIXTURE_REMEDY,
+    OBSERVATION_REMEDY,
+    Finding,
+    FindingKind,
+    SoftwareUse,
+    UseKey,
+    list_comparison_rules,
+)
+from skyledger.release import layout
 from skyledger.release.accepted import list_accepted_blocks, read_manifests
 from skyledger.release.leaf_index import scan_manifests
-from skyledger.specs.pipeline import (
-    CHANGED_ENVIRONMENT,
-    SOFTWARE_DIGEST_LENGTH,
-    UNRECORDED_ENVIRONMENT,
-    PipelineSpec,
-)
+from skyledger.release.software_comparison import SoftwareComparison, add_stored_uses
 from skyledger.store.client import StoreClient
+from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import ReleaseRefusedError
 
-FIRST_SOFTWARE_DIGEST_VERSION = 4  # A `code_digest_version`.
-MAX_LISTED_DIGESTS = 8
-_COLUMNS = ("environment_digest", "exclusion_reason", "pipeline_version", REUSED_FROM)
-MIXTURE_REMEDY = (
-    "next step: if the software is equivalent, repeat the command with --allow-mixed-software; otherwise "
-    "stop or upgrade the outdated workers, whose logs have the digests, and run `skyledger submit "
-    "--supersede` with a successor that has reuse_from"
-)
 
+class UseEntry(msgspec.Struct, frozen=True):
+    site: str
+    stage: str
+    reused_from: str | None
+    pipeline_version: str
+    environment_digest: str
+    record_size: int | None  # None if the digest names no record.
+    worker: str
+    job_count: int
 
-async def check_software(stores: StoreClient, request: BuildRequest) -> list[str]:
-    """Return the mixtures that `request` allows. Raises `ReleaseRefusedError` for any other."""
-    records = request.records
-    if not (versions := _map_comparable_versions(records)):
-        return []
-    replies = await scan_manifests(
-        stores, LIST_ENVIRONMENTS, list_accepted_blocks(records), request.stale_sites
-    )
-    uses = {use for reply in replies for use in reply if (use.reused_from, use.version) in versions}
-    # By site, stage and pipeline version: one environment digest for each software digest.
-    groups: defaultdict[tuple[str, str, str], dict[str, str]] = defaultdict(dict)
-    pipelines = records.list_pipelines()
-    uses = {use for use in uses if not _is_accepted(use, pipelines)}
-    for use in sorted(uses, key=lambda item: item.digest):
-        group = groups[use.site, use.stage, versions[use.reused_from, use.version]]
-        # Without software digits, "changed" and "unrecorded" each count as other software.
-        label = use.digest if "-" in use.digest else use.digest[:12]
-        group[use.digest[-SOFTWARE_DIGEST_LENGTH:]] = label
-    reasons = [
-        f"{site}'s {stage} results of pipeline version {version!r} {_describe_mixture(digests)}"
-        for (site, stage, version), digests in sorted(groups.items())
-        if len(digests) > 1 or CHANGED_ENVIRONMENT in digests
-    ]
-    if reasons and not request.allows_mixed_software:
-        raise ReleaseRefusedError([*reasons, MIXTURE_REMEDY], is_permanent=True)
-    return reasons
-
-
-async def list_environments(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[EnvironmentUse]:
-    """A store's part of `check_software`."""
-    manifests = await read_manifests(stores, blocks)
-    return await asyncio.to_thread(lambda: list(dict.fromkeys(_iterate_uses(manifests))))
-
-
-def _is_accepted(use: EnvironmentUse, pipelines: Sequence[PipelineSpec]) -> bool:
-    """Equal software digits do not suffice: that would hide an upgrade of the accepted digest's software."""
-    prefixes = tuple(prefix for item in pipelines for prefix in item.stages[use.stage].reuse_environments)
-    # "unrecorded" names no software, so it exempts a row with software digits only if that is reused.
-    return use.digest.startswith(prefixes) and bool(use.reused_from or "-" not in use.digest)
-
-
-def _describe_mixture(digests: Mapping[str, str]) -> str:
-    if CHANGED_ENVIRONMENT in digests:
-        return (
-            "may come from different software, because one of its data files changed while jobs ran (the "
-            "workers' logs name it; list a file that jobs write in unchecked_inputs)"
+    def build_use(self, campaign: str) -> SoftwareUse:
+        """Raises `ValueError` unless a record's digest is hexadecimal."""
+        digest, record = self.environment_digest, None
+        if (size := self.record_size) is not None:
+            record = FileRef(
+                self.reused_from or campaign, NO_BLOCK, 0, FileKind.DOCUMENT, bytes.fromhex(digest), size
+            )
+        return SoftwareUse(
+            self.site, self.stage, self.reused_from, self.pipeline_version, digest, record, self.worker
         )
-    if UNRECORDED_ENVIRONMENT in digests:
-        return "may come from different software, because a worker could not inspect its own"
-    labels = ", ".join(list(digests.values())[:MAX_LISTED_DIGESTS])
-    return f"come from {len(digests)} environments with different software, such as {labels}"
 
 
-def _map_comparable_versions(records: CampaignRecords) -> dict[tuple[str | None, str], str]:
-    """Return the campaign's pipeline version for each `reused_from` and `pipeline_version` of a row.
+class SoftwareReport(msgspec.Struct, frozen=True):
+    """The contents of software.json."""
 
-    An update may import other libraries, and a reused row does not say which update it matched.
-    """
-    pipelines, reuse = records.list_pipelines(), records.spec.reuse
-    versions: dict[tuple[str | None, str], str] = {
-        (None, item.version): item.version
-        for item in pipelines
-        if item.code_digest_version >= FIRST_SOFTWARE_DIGEST_VERSION
-    }
-    for origin in reuse.origins if reuse and len(pipelines) == 1 else ():
-        if origin.pipeline.code_digest_version >= FIRST_SOFTWARE_DIGEST_VERSION:
-            versions[origin.campaign, origin.pipeline.version] = pipelines[0].version
-    return versions
+    notes: list[str]  # What was not observed, or differed.
+    environments: list[UseEntry]
+
+    def list_records(self, campaign: str) -> list[FileRef]:
+        uses = (entry.build_use(campaign) for entry in self.environments)
+        return list({use.digest: use.record for use in uses if use.record}.values())
 
 
-def _iterate_uses(manifests: Iterable[bytes]) -> Iterator[EnvironmentUse]:
-    for contents in manifests:
-        manifest = Manifest(contents)
-        if "environment_digest" not in (names := manifest.file.schema.names):
-            continue
-        file = pq.ParquetFile(pa.BufferReader(contents), read_dictionary=_COLUMNS, pre_buffer=False)
-        table = file.read(_COLUMNS, use_threads=False)
-        pairs, pair_codes = factorize_versions(table)
-        digests, digest_codes = decode_strings(table["environment_digest"])
-        digests.append(UNRECORDED_ENVIRONMENT)  # The code of a null.
-        # A job that excludes itself has run. One that the leader excludes has not, and has no digest.
-        has_run = get_null_mask(table["exclusion_reason"]) | ~get_null_mask(table["environment_digest"])
-        stage = "image" if "detector" in names else "patch"
-        for code in np.unique((pair_codes * len(digests) + digest_codes)[has_run]).tolist():
-            pair_code, digest_code = divmod(code, len(digests))
-            reused_from, version = pairs[pair_code]
-            yield EnvironmentUse(manifest.header.site, stage, reused_from, version, digests[digest_code])
+def decode_software_report(documents: Mapping[str, bytes]) -> SoftwareReport:
+    """`documents` is by path. A release before version 5 has no report."""
+    contents = documents.get(layout.SOFTWARE_PATH)
+    return msgspec.json.decode(contents, type=SoftwareReport) if contents else SoftwareReport([], [])
+
+
+class UseCounter:
+    """Sums the uses that differ only in their worker."""
+
+    def __init__(self) -> None:
+        self._uses: dict[UseKey, SoftwareUse] = {}
+        self._job_counts: Counter[UseKey] = Counter()
+        self._blocks: defaultdict[UseKey, BitMap] = defaultdict(BitMap)
+
+    def add_totals(self, totals: Iterable[UseTotal]) -> None:
+        for use, job_count, blocks in totals:
+            self._uses[use.key] = min(self._uses.get(use.key, use), use, key=lambda item: item.worker)
+            self._job_counts[use.key] += job_count
+            self._blocks[use.key].update(blocks)
+
+    def list_totals(self) -> list[UseTotal]:
+        return [
+            UseTotal(self._uses[key], self._job_counts[key], list(self._blocks[key]))
+            for key in sorted(self._uses)
+        ]
+
+
+def count_uses(manifest: Manifest, table: pa.Table, stage: str) -> list[UseTotal]:
+    header = manifest.header
+    uses, indexes = factorize_uses(table, manifest.records, header.site, stage)
+    job_counts = np.bincount(indexes[indexes != NO_USE]).tolist()
+    return [UseTotal(use, count, [header.block]) for use, count in zip(uses, job_counts, strict=True)]
+
+
+async def list_environments(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[UseTotal]:
+    """A store's part of `scan_uses`. It leaves each `stage` empty."""
+
+    def sum_uses(manifests: list[bytes]) -> list[UseTotal]:
+        counter = UseCounter()
+        for manifest in map(Manifest, manifests):
+            counter.add_totals(count_uses(manifest, manifest.read_all_columns(USE_COLUMNS), ""))
+        return counter.list_totals()
+
+    return await asyncio.to_thread(sum_uses, await read_manifests(stores, blocks))
+
+
+async def scan_uses(stores: StoreClient, records: CampaignRecords, stale_sites: list[str]) -> list[UseTotal]:
+    """Return the uses of the campaign's accepted blocks."""
+    blocks_by_stage, counter = defaultdict(list), UseCounter()
+    for accepted in list_accepted_blocks(records):
+        blocks_by_stage[records.spec.graph.get_stage_name(accepted.block)].append(accepted)
+
+    async def scan_stage(stage: str, blocks: list[AcceptedBlock]) -> None:
+        for totals in await scan_manifests(stores, LIST_ENVIRONMENTS, blocks, stale_sites):
+            counter.add_totals(total._replace(use=replace(total.use, stage=stage)) for total in totals)
+
+    await gather_results(scan_stage(*item) for item in blocks_by_stage.items())
+    return counter.list_totals()
+
+
+def describe_totals(totals: Iterable[UseTotal]) -> list[UseEntry]:
+    return [
+        UseEntry(
+            use.site,
+            use.stage,
+            use.reused_from,
+            use.version,
+            use.digest,
+            use.record.size if use.record else None,
+            use.worker,
+            job_count,
+        )
+        for use, job_count, _ in totals
+    ]
+
+
+async def build_software_report(
+    stores: StoreClient, request: BuildRequest
+) -> tuple[SoftwareReport, list[Finding]]:
+    records = request.records
+    totals = await scan_uses(stores, records, request.stale_sites)
+    comparison = SoftwareComparison(list_comparison_rules(records.list_pipelines(), records.spec.reuse))
+    sites = sorted(stores.cluster.sites, key=request.stale_sites.__contains__)
+    try:
+        await add_stored_uses(stores, comparison, [total.use for total in totals], sites)
+    except ValueError as error:
+        raise ReleaseRefusedError([str(error)], is_permanent=True) from error
+    findings = comparison.list_findings()
+    return SoftwareReport([finding.text for finding in findings], describe_totals(totals)), findings
+
+
+def check_findings(findings: Sequence[Finding], request: BuildRequest) -> None:
+    """Records have no order, so only an operator can tell an outdated worker from an equivalent one."""
+    reasons = []
+    for kind, is_allowed, remedy in (
+        (FindingKind.CONFLICT, request.waivers.allows_mixed_software, MIXTURE_REMEDY),
+        (FindingKind.UNOBSERVED, request.waivers.allows_unobserved, OBSERVATION_REMEDY),
+    ):
+        if not is_allowed and (causes := [finding.text for finding in findings if finding.kind == kind]):
+            reasons += [*causes, f"next step: {remedy}"]
+    if reasons:
+        raise ReleaseRefusedError(reasons, is_permanent=True)

@@ -9,7 +9,9 @@ from pathlib import Path
 import msgspec
 
 from skyledger.client.operator import OperatorClient
+from skyledger.formats.software import format_record_path
 from skyledger.plan.plan import decode_plan
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.release import AcceptedBlock, CandidateSelection
 from skyledger.release import layout
 from skyledger.release.accepted import (
@@ -22,12 +24,15 @@ from skyledger.release.candidate import load_release_root
 from skyledger.release.collection.directory import finish_derivation, list_derivation_tasks
 from skyledger.release.collection.model import load_collection
 from skyledger.release.copying import BatchLines, ClientOpener, Exporter, get_block_bytes
+from skyledger.release.environments import decode_software_report
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.operations import Operations
+from skyledger.release.software_comparison import READ_BATCH_BYTES
 from skyledger.release.staging import StagingDirectory
 from skyledger.release.verify import verify_release
 from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import gather_pair, gather_results
 from skyledger.system.errors import InputError, SkyledgerError
 from skyledger.system.mounts import is_mount_point
@@ -77,7 +82,13 @@ async def export_release(
             exporter = Exporter(
                 collection, plan.graph.shard_count, encoder, staging, open_client, stale_sites
             )
-            await _write_files(exporter, client.stores, documents, list_accepted_blocks(records))
+            await _write_files(
+                exporter,
+                client.stores,
+                documents,
+                list_accepted_blocks(records),
+                decode_software_report(documents).list_records(spec.name),
+            )
             await asyncio.to_thread(staging.commit)
     except OSError as error:
         raise SkyledgerError(f"cannot export to {output_directory}: {error}") from error
@@ -106,7 +117,11 @@ def _is_exported(output_directory: Path, root_digest: str) -> bool:
 
 
 async def _write_files(
-    exporter: Exporter, stores: StoreClient, documents: dict[str, bytes], blocks: list[AcceptedBlock]
+    exporter: Exporter,
+    stores: StoreClient,
+    documents: dict[str, bytes],
+    blocks: list[AcceptedBlock],
+    record_files: list[FileRef],
 ) -> None:
     """The stages are copied separately, so that the collection is derived while image manifests arrive."""
     collection = exporter.collection
@@ -137,6 +152,12 @@ async def _write_files(
         (patch_lines, checksums), image_lines = await gather_pair(
             write_collection(), copy_stage(is_patch_stage=False)
         )
+    for batch in split_batches(record_files, READ_BATCH_BYTES, lambda file: file.size):
+        for file, contents in zip(
+            batch, await stores.read_files(batch, list(stores.cluster.sites)), strict=True
+        ):
+            checksums[path := format_record_path(file.digest.hex())] = file.digest
+            await asyncio.to_thread(exporter.staging.write_file, path, contents)
     await asyncio.to_thread(
         _write_documents, exporter.staging, documents, patch_lines + image_lines, checksums
     )

@@ -25,6 +25,7 @@ PLAN_PATH = "plan.bin"
 OWNERSHIP_PATH = "ownership.json"
 OPERATIONS_PATH = "operations.json"
 ROW_ACCOUNTS_PATH = f"{INDEX_PREFIX}row_accounts.json"  # From version 5. A candidate has none.
+SOFTWARE_PATH = "software.json"  # From version 5.
 EXCLUSIONS_PATH = "exclusions.jsonl"
 SUMMARIZED_PATHS = (ROW_ACCOUNTS_PATH, CANDIDATE_PATH)
 REQUIRED_PATHS = (PLAN_PATH, OWNERSHIP_PATH, OPERATIONS_PATH)
@@ -152,7 +153,7 @@ def is_document_path(path: str, release_format: str) -> bool:
     )
     return (
         describes_catalog
-        or path in REQUIRED_PATHS
+        or path in (*REQUIRED_PATHS, SOFTWARE_PATH)
         or (path == CANDIDATE_PATH and release_format in CANDIDATE_FORMATS.values())
     )
 

@@ -5,6 +5,7 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.records import Release
 from skyledger.protocol.row_accounts import RowAccount
+from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.release import layout
 from skyledger.system.errors import ReleaseRefusedError
 
@@ -21,13 +22,11 @@ async def resolve_release_campaign(client: OperatorClient, campaign: str | None)
 
 
 async def check_release(
-    client: OperatorClient, campaign: str | None = None, *, allows_mixed_software: bool = False
+    client: OperatorClient, campaign: str | None = None, *, waivers: Waivers = NO_WAIVERS
 ) -> tuple[str, dict[str, RowAccount]]:
     """Return the campaign's name and row accounts, or raise `ReleaseRefusedError` if publication would."""
     name = await resolve_release_campaign(client, campaign)
-    reply = await _request_release(
-        client, name, is_check_only=True, allows_mixed_software=allows_mixed_software
-    )
+    reply = await _request_release(client, name, is_check_only=True, waivers=waivers)
     release = (await client.get_records(name)).release if not reply.row_accounts else None
     return name, await read_row_accounts(client, release) if release else reply.row_accounts
 
@@ -40,23 +39,19 @@ async def read_row_accounts(client: OperatorClient, release: Release) -> dict[st
 
 
 async def publish_release(
-    client: OperatorClient, campaign: str | None = None, *, allows_mixed_software: bool = False
+    client: OperatorClient, campaign: str | None = None, *, waivers: Waivers = NO_WAIVERS
 ) -> Release:
     """Return the campaign's release, committing it first if there is none. Raises `ReleaseRefusedError`."""
     name = await resolve_release_campaign(client, campaign)
-    reply = await _request_release(
-        client, name, is_check_only=False, allows_mixed_software=allows_mixed_software
-    )
+    reply = await _request_release(client, name, is_check_only=False, waivers=waivers)
     assert reply.release is not None
     return reply.release
 
 
 async def _request_release(
-    client: OperatorClient, campaign: str, *, is_check_only: bool, allows_mixed_software: bool
+    client: OperatorClient, campaign: str, *, is_check_only: bool, waivers: Waivers
 ) -> PublishReply:
-    reply = await client.request_publication(
-        campaign, is_check_only=is_check_only, allows_mixed_software=allows_mixed_software
-    )
+    reply = await client.request_publication(campaign, is_check_only=is_check_only, waivers=waivers)
     if reply.release:  # A release is write-once, so a stale copy of the ledger also proves it.
         return reply
     status = await client.get_status(campaign)

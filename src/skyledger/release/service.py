@@ -24,13 +24,14 @@ from skyledger.protocol.release import (
     AuditRequest,
     AuditResult,
     BuildRequest,
-    EnvironmentUse,
     FileEntries,
     FileQuery,
     LeafIndex,
     RowComparison,
     RowComparisonRequest,
+    UseTotal,
 )
+from skyledger.protocol.software import COMPARE_SOFTWARE
 from skyledger.release.accounting.comparing import compare_rows
 from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
@@ -38,6 +39,7 @@ from skyledger.release.environments import list_environments
 from skyledger.release.external_inputs import collect_entries, find_stored_conflict, index_stored_manifests
 from skyledger.release.leaf_index import index_leaves
 from skyledger.release.reasons import find_sealed_credentials
+from skyledger.release.software_comparison import RunningComparison
 from skyledger.release.sources import StoreSource
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
@@ -55,6 +57,7 @@ class ReleaseService:
         self._check_routes = check_routes
         self._task_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)
         self._build_lock = asyncio.Lock()  # A build awaits tasks on this store, so it takes no slot.
+        self._comparison = RunningComparison(stores)
         self._plan_lock = asyncio.Lock()
         self._expanders: TTLCache[FileRef, PlanExpander] = TTLCache(1, PLAN_LIFETIME_S, get_time)
 
@@ -64,6 +67,7 @@ class ReleaseService:
         network.register_handler(FIND_CREDENTIALS, self._find_credentials)
         network.register_handler(LIST_ENVIRONMENTS, self._list_environments)
         network.register_handler(COMPARE_ROWS, self._compare_rows)
+        network.register_handler(COMPARE_SOFTWARE, self._comparison.compare_uses)
         network.register_handler(VERIFY_SHARD, self._verify_shard)
         network.register_handler(INDEX_FILES, self._index_files)
         network.register_handler(COLLECT_FILES, lambda _, query: collect_entries(self._stores, query))
@@ -87,9 +91,7 @@ class ReleaseService:
         async with self._task_slots:
             return await find_sealed_credentials(self._stores, blocks)
 
-    async def _list_environments(
-        self, _caller: Identity, blocks: list[AcceptedBlock]
-    ) -> list[EnvironmentUse]:
+    async def _list_environments(self, _caller: Identity, blocks: list[AcceptedBlock]) -> list[UseTotal]:
         async with self._task_slots:
             return await list_environments(self._stores, blocks)
 

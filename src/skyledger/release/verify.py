@@ -14,6 +14,7 @@ from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from skyledger.formats.manifest import Manifest
+from skyledger.formats.software import format_record_path
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import decode_plan
@@ -28,6 +29,7 @@ from skyledger.release.audit.release import (
     parse_root_digest,
 )
 from skyledger.release.audit.shard import verify_shard
+from skyledger.release.audit.software import compare_software
 from skyledger.release.checksums import compare_checksums, hash_files, list_files, read_checksums
 from skyledger.release.collection.deriving import METADATA_NAME, STATISTICS_NAME, build_metadata
 from skyledger.release.collection.directory import (
@@ -125,6 +127,19 @@ def _audit_files(
         for result in results:
             auditor.add_result(result)
     auditor.check_totals()
+    uses = auditor.check_software_uses()
+    records = {format_record_path(use.digest): use.record.digest for use in uses if use.record}
+    raise_problems(
+        compare_checksums(
+            {path: checksums[path] for path in records.keys() & checksums}, records, "the provenance"
+        )
+    )
+    expected |= records
+    with compare_software(auditor.operations) as comparison:
+        for use in uses:
+            comparison.add_use(
+                use, (directory / format_record_path(use.digest)).read_bytes() if use.record else None
+            )
     paths = {block: directory / path for block, path in auditor.manifest_paths.items()}
     pipelines = auditor.operations.pipelines
     if conflict := find_exported_conflict(directory / layout.PLAN_PATH, paths, pipelines, executor):

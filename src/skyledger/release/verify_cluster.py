@@ -30,9 +30,11 @@ from skyledger.release.audit.release import (
     check_root_digest,
     parse_root_digest,
 )
+from skyledger.release.audit.software import compare_software
 from skyledger.release.candidate import load_release_root
 from skyledger.release.external_inputs import find_stored_conflict
 from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.release.software_comparison import add_stored_uses
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 
@@ -109,6 +111,10 @@ async def verify_stored_release(
             prepare_request=_sort_holders,
         )
         auditor.check_totals()
+        with compare_software(auditor.operations) as comparison:
+            await add_stored_uses(
+                client.stores, comparison, auditor.check_software_uses(), list(client.cluster.sites)
+            )
         pipelines = auditor.operations.pipelines
         query = FileQuery(
             list(blocks.values()), list_input_names(pipelines), stale_sites, spec.plan, pipelines

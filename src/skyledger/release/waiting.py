@@ -7,6 +7,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.operator import CLOSED_STATES
 from skyledger.protocol.records import Release
+from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.release.publish import publish_release, resolve_release_campaign
 from skyledger.system.backoff import Backoff
 from skyledger.system.errors import ReleaseRefusedError
@@ -44,7 +45,7 @@ async def publish_when_complete(
     report_message: Callable[[str], object],
     timeout_s: float | None = None,
     *,
-    allows_mixed_software: bool = False,
+    waivers: Waivers = NO_WAIVERS,
 ) -> tuple[str, Release]:
     """Return the campaign's name and release. Raise a permanent refusal, or any after `timeout_s`."""
     retries = RetryPolicy(report_message)
@@ -54,9 +55,7 @@ async def publish_when_complete(
             while True:
                 try:
                     await _wait_for_final_state(client, name)
-                    return name, await publish_release(
-                        client, name, allows_mixed_software=allows_mixed_software
-                    )
+                    return name, await publish_release(client, name, waivers=waivers)
                 except (RpcError, ReleaseRefusedError) as error:
                     await retries.handle_failure("publication", error)
     except TimeoutError:

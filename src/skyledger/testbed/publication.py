@@ -6,7 +6,7 @@ from functools import partial
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.records import Release
-from skyledger.release.environments import MIXTURE_REMEDY
+from skyledger.protocol.software import MIXTURE_REMEDY, Waivers
 from skyledger.release.export import export_release
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.publish import publish_release
@@ -17,7 +17,11 @@ from skyledger.testbed.monitor import StatusMonitor
 
 logger = logging.getLogger(__name__)
 
-_RUN_REMEDY = "next step: repeat the run, and do not change the pipeline's software until it has ended"
+_WAIVERS = Waivers(allows_unobserved=True)  # All workers of a run are on one machine.
+_RUN_REMEDY = (
+    "next step: if jobs write that file, list it in unchecked_inputs; otherwise repeat the run, and do not "
+    "change the pipeline's software until it has ended"
+)
 
 
 class Publisher:
@@ -85,7 +89,9 @@ class Publisher:
             sites = self._list_publication_sites()
             return bool(sites) and site not in sites
 
-        attempt = asyncio.create_task(publish_release(self._testbed.operators[site], self._campaign))
+        attempt = asyncio.create_task(
+            publish_release(self._testbed.operators[site], self._campaign, waivers=_WAIVERS)
+        )
         superseded = asyncio.create_task(self._monitor.wait_until(is_superseded))
         try:
             await asyncio.wait((attempt, superseded), return_when=asyncio.FIRST_COMPLETED)
@@ -99,6 +105,6 @@ class Publisher:
     async def _handle_failure(self, operation: str, site: str, error: RpcError | ReleaseRefusedError) -> None:
         self._failure_counts[site] += 1
         if isinstance(error, ReleaseRefusedError):  # A run has no successor, and no option for a mixture.
-            reasons = [_RUN_REMEDY if reason == MIXTURE_REMEDY else reason for reason in error.reasons]
+            reasons = [_RUN_REMEDY if reason.endswith(MIXTURE_REMEDY) else reason for reason in error.reasons]
             error = ReleaseRefusedError(reasons, is_permanent=error.is_permanent)
         await self._retries.handle_failure(f"{operation}, which failed at {site}", error)

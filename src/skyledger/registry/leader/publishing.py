@@ -158,7 +158,7 @@ class Publisher:
         if built.release is None:
             stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
             build_request = BuildRequest(
-                collect_records(campaign), stale_sites, request.is_check_only, request.allows_mixed_software
+                collect_records(campaign), stale_sites, request.is_check_only, request.waivers
             )
             try:
                 built = await self._context.stores.build_release(build_request)

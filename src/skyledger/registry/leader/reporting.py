@@ -22,6 +22,7 @@ from skyledger.registry.leader.receiving import Receiver
 from skyledger.registry.leader.replication import BlockReplicator, describe_loss
 from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.sealing import Sealer
+from skyledger.registry.leader.software_conflicts import SoftwareMonitor
 from skyledger.registry.leader.store_routes import StoreRouteMonitor
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.system.clock import get_time
@@ -51,6 +52,7 @@ class Reporter:
         checkpointer: Checkpointer,
         node_health: NodeHealthMonitor,
         reuser: Reuser,
+        software: SoftwareMonitor,
     ) -> None:
         self._context = context
         self._link = link
@@ -65,6 +67,7 @@ class Reporter:
         self._checkpointer = checkpointer
         self._node_health = node_health
         self._reuser = reuser
+        self._software = software
         self._versions = itertools.count(1)
         self._report = SiteReport(context.site)
         self._built_at = float("-inf")
@@ -141,6 +144,7 @@ class Reporter:
         return replace(
             report,
             campaign=campaign.name,
+            own_file_uses=self._software.list_own_file_uses(),
             done_blocks=_list_done_blocks(campaign),
             excluded_blocks=tuple(
                 (block, records[block].epoch, len(item.excluded))

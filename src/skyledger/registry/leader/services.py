@@ -28,6 +28,7 @@ from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.schemas import SchemaProposer
 from skyledger.registry.leader.sealing import Sealer
+from skyledger.registry.leader.software_conflicts import SoftwareMonitor
 from skyledger.registry.leader.store_routes import StoreRouteMonitor
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.registry.leader.tracing import RowRouter
@@ -53,6 +54,7 @@ class LeaderServices:
         self.reuser = Reuser(context, self.dispatcher)
         checkpointer = Checkpointer(context, link, peers, self.dispatcher)
         node_health = NodeHealthMonitor(context, self.monitor, self.dispatcher)
+        software = SoftwareMonitor(context, peers)
         self.reporter = Reporter(
             context,
             link,
@@ -67,6 +69,7 @@ class LeaderServices:
             checkpointer,
             node_health,
             self.reuser,
+            software,
         )
         external_inputs = ExternalInputMonitor(context, peers)
         self.queries = QueryHandler(context, link, peers, self.reporter, external_inputs)
@@ -98,6 +101,7 @@ class LeaderServices:
         self.receiver.start(peers.reports_received)
         self.queries.start()
         external_inputs.start()
+        software.start()
         DocumentFetcher(context, replicator).start()
         node_health.start()
         self.monitor.traffic.start()

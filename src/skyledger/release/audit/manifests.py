@@ -13,6 +13,7 @@ from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.protocol.release import AuditResult, ShardAudit
 from skyledger.release.audit.comparison import check_column, check_value
+from skyledger.release.environments import count_uses
 
 RESIDUE_MODULUS = 1 << 64
 
@@ -75,6 +76,7 @@ class ManifestAuditor:
         header, table = manifest.header, manifest.read_all_columns()
         is_excluded = ~get_null_mask(table["exclusion_reason"])
         self._check_provenance(manifest, table, is_excluded)
+        self._result.software_uses += count_uses(manifest, table, self._plan.graph.get_stage_name(block))
         outcomes, codes = decode_strings(table["outcome"])
         outcome_indexes = np.array(
             [OUTCOMES.index(name) if name in OUTCOMES else -1 for name in (*outcomes, "")]

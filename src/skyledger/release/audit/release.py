@@ -11,9 +11,11 @@ import msgspec
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.plan.plan import Plan
 from skyledger.protocol.release import AuditResult, ExpectedBlock, ShardAudit
+from skyledger.protocol.software import SoftwareUse
 from skyledger.release import hats, layout
 from skyledger.release.audit.comparison import VerificationError, raise_problems
 from skyledger.release.audit.manifests import RESIDUE_MODULUS
+from skyledger.release.audit.software import check_software_report
 from skyledger.release.checksums import compare_checksums
 from skyledger.release.collection.model import (
     SETTINGS_PATH,
@@ -21,6 +23,7 @@ from skyledger.release.collection.model import (
     list_table_names,
     load_collection,
 )
+from skyledger.release.environments import SoftwareReport, UseCounter
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.leaf_index import merge_leaf_records
 from skyledger.release.operations import Operations, check_operations, list_valid_versions
@@ -48,6 +51,7 @@ class ReleaseAuditor:
     ) -> None:
         """`checksums` have passed `check_root_digest`. Both mappings are by path in an export."""
         self.total = AuditResult()
+        self._uses = UseCounter()
         self._summary = summary
         self._documents = documents
         self._plan = plan
@@ -92,7 +96,8 @@ class ReleaseAuditor:
         )
 
     def add_result(self, result: AuditResult) -> None:
-        for name, value in msgspec.structs.asdict(result).items():
+        self._uses.add_totals(result.software_uses)
+        for name, value in msgspec.structs.asdict(msgspec.structs.replace(result, software_uses=[])).items():
             total = getattr(self.total, name)
             total += value
             setattr(self.total, name, total)
@@ -124,9 +129,18 @@ class ReleaseAuditor:
         )
         raise_problems(compare_summaries(self._summary, expected_summary) + self._compare_index_files())
 
+    def check_software_uses(self) -> list[SoftwareUse]:
+        """Return the uses whose records the caller must compare. Call it after `check_totals`."""
+        if self._summary.version < 5:
+            return []
+        path, totals = layout.SOFTWARE_PATH, self._uses.list_totals()
+        check_software_report(decode_document(path, self._documents[path], SoftwareReport), totals)
+        return [total.use for total in totals]
+
     def _check_root_paths(self) -> None:
         stage, release_format = self._plan.pipeline.patch, self._summary.format
         paths = [*layout.REQUIRED_PATHS, *self.manifest_paths.values()]
+        paths += [layout.SOFTWARE_PATH] * (self._summary.version >= 5)
         paths += [layout.CANDIDATE_PATH] * self._summary.is_candidate
         paths += [layout.ROW_ACCOUNTS_PATH] * (layout.ROW_ACCOUNTS_PATH in self._checksums)
         if release_format == layout.FORMATS[1]:
