@@ -105,7 +105,7 @@ class TableVerdict:
                 f"{self._describe_losses(is_selected, _NEAR_UNREAD_IMAGE)}; the patches that contain them do "
                 f"not read their images, whose footprints are up to {math.ceil(3600 * distance_deg):,} "
                 "arcseconds away; remedy: correct the pointings, the camera or the WCS, or raise "
-                f"sky.input_margin_arcsec from {self._plan.camera.margin / ARCSECOND:.0f} above their error"
+                f"sky.input_margin_arcsec (now {self._plan.camera.margin / ARCSECOND:.0f}) above their error"
             )
         if (is_selected := self._select_losses([Fate.EMPTY_OWNER])).any():
             yield (
