@@ -1,19 +1,28 @@
-# Publication waits while two sites each lack a store (2.15, open)
+# Publication waited while two sites each lacked a store (2.15)
 
-**Found** in our own runs, as H4, and reproduced by an independent tester (a model) of histories. Each site had two stores, and one was dead at each of two sites.
+**Found** in our own runs, and reproduced by an independent tester (a model) of histories. Each site had two stores, and one was dead at each of two sites.
 
-**The wait is required.** A release's documents are new files, and could have only 2 + 1 + 1 copies. The [fault model](../docs/guarantees.md#fault-model) allows the site with two copies to be destroyed,
-and the [fault budget](../docs/guarantees.md#fault-budget) allows each other site to lose the data of `pack_copies` - 1 = 1 store. A store that is merely down has lost no data and uses none of that budget,
-so the lost store can be the one with the copy. A committed release, which is write-once, would then have no documents. Two sites with `pack_copies` copies each always keep one.
-[The first fix](release.md#one-copy-per-site-lost) committed releases with too few copies. Publishing sooner needs documents that any later build can derive again from the ledger, byte for byte.
+**Why it stayed open.** A release's documents are new files, and could have only 2 + 1 + 1 copies. The [fault model](../docs/guarantees.md#fault-model) allows the site with two copies to be destroyed,
+and the [fault budget](../docs/guarantees.md#fault-budget) allows each other site to lose one store's data. A store that is merely down has used none of that budget, so the lost store can be the one with the copy.
+[The first fix](release.md#one-copy-per-site-lost) committed such releases. We then concluded that no fix keeps both promises. That was wrong: it counted only stores, and a site's registry has its own budget.
 
-An independent tester (a model) reached the same conclusion. The wait still contradicts the promise that one failed store stops no publication, so it is a known issue:
-no fix keeps both that promise and the fault budget while a release has new files. `tests/known_bugs/test_publication.py` is the expected failure, with the faults and the timeout of the tester's script.
-A third store at each site avoids the wait.
+| Option | Decision |
+| --- | --- |
+| Count a store that is down as lost | No: it weakens the budget |
+| Derive the documents again after a loss | No: every later build, with any pyarrow, would have to write the same bytes |
+| Put them in the ledger's `Publish` entry | No: every site and snapshot would keep them, and removing them needs another ledger entry |
+| A site that lacks a store keeps them in its own log, until its stores have `pack_copies` copies | Yes |
 
-**Fix.** The refusal named only files and sites. It now starts with the problems that name the silent or failed stores and links.
+**Earlier files** need no such copy. A site that the ledger lists as a block's holder, or that has recorded the plan, once had `pack_copies` copies. Each is still on its store, or its loss has used the budget.
+The attempt still rereads a whole copy there. A replica that the attempt itself creates with one copy does not count.
 
-**Tests.** `test_dead_stores_delay_a_release_only_if_two_sites_lack_pack_copies` asserts a temporary refusal that names both dead stores, no release, and publication once one returns.
-`tests/end_to_end/test_publication.py` keeps the faults and the limit of 20 s with three stores.
+**Only as a last step.** The publisher first asks the holders and then the other sites, as before. It asks a site to do without a store only for files that are still short, and only while a store there is down.
+Those files are therefore read twice. A site whose stores are all up, but full, still waits.
+
+**Limit.** A site's log keeps at most 64 MiB of documents, because they are in memory and in each snapshot. A larger release still needs `pack_copies` working stores at two sites.
+
+**Also found.** A failed reread was forgotten if the file had too few copies, which was harmless only while such a file never counted.
+
+**Tests.** `tests/simulation/test_down_stores.py`. One case destroys the publishing site, and wipes the live store and the registry leader at both others, so that no store has any document.
 
 **Not changed.** Publication first restores a failed store's copies, which took over a minute in the year's run.

@@ -13,5 +13,8 @@
 **Migration.** A start moves the files beyond the limit. Each subdirectory is durable before the first rename into it, and each rename is atomic, so every interruption leaves each file at one of its two paths.
 A file that cannot move stays and is served: a full disk or a full directory refuses the `mkdir`, and a store that waited for space could never delete anything.
 
+On a default 4 GiB ext4 image, with hard links for files and the store's own code, a flat directory was full at 3,547,597 names. The migration took 367 s, once, on a machine with a load average near 50.
+600,000 more files then fitted, and the largest directory had 50,000. The store serves nothing during the migration.
+
 **Shared filesystems** already had a directory for each block, but nothing bounded a block. Splitting those by digest would multiply the directories of every small block, and would need a migration under
 running workers. A plan now has at most 1,000,000 jobs in a block, each of which adds at most two packs for each attempt that reaches the storage. The same limit bounds a store's subdirectory.

@@ -114,7 +114,7 @@ class FakeStores(StoreClient):
         for file, contents in files:
             self.files[file], self.holders[file] = contents, holders
 
-    async def put_files(self, files):
+    async def put_files(self, files, min_copy_count=None):
         self.add_files(files, SITES[:1])
 
     async def read_file(self, file, sites=()):

@@ -219,23 +219,13 @@ async def test_an_operator_cannot_choose_the_root_digest(cluster: SimulatedClust
 
 @pytest.mark.slow
 @pytest.mark.parametrize("store_count", [2, 3])
-def test_dead_stores_delay_a_release_only_if_two_sites_lack_pack_copies(store_count: int) -> None:
+def test_dead_stores_delay_no_release(store_count: int) -> None:
     @simulate_cluster(store_count=store_count, pipeline={"job_seconds": 0.1})
     async def run_script(cluster: SimulatedCluster) -> None:
         await cluster.submit_campaign()
         await cluster.wait_for_acceptance()
-        dead_stores = [cluster.list_hosts(site, Role.STORE)[1] for site in SITES[1:]]
-        for host in dead_stores:
-            host.kill()
-        if store_count == 2:  # A new document would have `pack_copies` copies at one site only.
-            await asyncio.sleep(15)
-            with pytest.raises(ReleaseRefusedError) as refusal:
-                await publish_release(cluster.operators[LYRA])
-            assert not refusal.value.is_permanent
-            for host in dead_stores:
-                assert any(host.name in reason for reason in refusal.value.reasons)
-            assert cluster.campaign.release is None
-            dead_stores[0].start()
+        for site in SITES[1:]:
+            cluster.list_hosts(site, Role.STORE)[1].kill()
         async with asyncio.timeout(20):
             await cluster.publish_release()
 

@@ -58,7 +58,10 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
         contents[layout.ROW_ACCOUNTS_PATH] = layout.encode_json(accounts)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
-            await stores.put_files([(release.documents[path], data) for path, data in contents.items()])
+            # The leader then checks the copies at two sites.
+            await stores.put_files(
+                [(release.documents[path], data) for path, data in contents.items()], min_copy_count=1
+            )
     except ReleaseRefusedError as error:
         return PublishReply(error.reasons, error.is_permanent)
     except TemporaryFileError as error:

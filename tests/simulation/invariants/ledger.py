@@ -100,6 +100,9 @@ class LedgerChecker:
         self.facts: LedgerFacts = {}
         self.history: dict[int, LedgerFacts] = {0: {}}  # By sequence.
         self.decisions: list[tuple[Proposal, Decision]] = []
+        # The sites at which a publication has lacked a store, and the documents in sites' logs.
+        self.degraded_sites: set[str] = set()
+        self.logged_documents: set[tuple[str, FileRef]] = set()
         self._files = files
         self._reuse = ReuseChecker(files)
         files.on_deletion = self._check_deletion
@@ -269,6 +272,10 @@ class LedgerChecker:
         )
         for file in self.list_release_files(after):
             copies = self._files.count_synced_copies(file, since=attempt_start)
+            for site in self.degraded_sites & copies.keys():
+                # A copy that was lost on a store that is down has used the site's fault budget.
+                copies[site] = self._files.count_synced_copies(file)[site]
+                copies[site] += self._files.pack_copies * ((site, file) in self.logged_documents)
             check_rule(
                 "R10",
                 self._files.is_at_two_sites(copies),

@@ -13,8 +13,10 @@ from skyledger.protocol.control import COMMIT_ACTION, CommitAction
 from skyledger.protocol.ledger import Checkpoint, Decision, Reassign
 from skyledger.protocol.operator import GET_STATUS, PUBLISH_RELEASE
 from skyledger.protocol.records import MoveReason
+from skyledger.protocol.storage import Availability
+from skyledger.protocol.store import ENSURE_REPLICAS
 from skyledger.protocol.work import REPORT_WORK, Completion, CompletionResult, Lease
-from skyledger.registry.entries import ENTRY_CODEC
+from skyledger.registry.entries import ENTRY_CODEC, DocumentPart
 from skyledger.registry.machine import RegistryMachine
 from skyledger.system import version
 from tests.simulation.invariants.consensus import GroupChecker
@@ -97,6 +99,10 @@ class Monitor:
                 new_jobs = BitMap.deserialize(entry.jobs) - BitMap.deserialize(verdict.duplicate_jobs)
                 if new_jobs and not verdict.is_revoked:
                     self.spool.needed_completions.append(entry)
+            if isinstance(entry, DocumentPart):
+                document = machine.kept_documents.get(entry.file)
+                if document == self.files.get_contents(entry.file):
+                    self.ledger.logged_documents.add((machine.site, entry.file))
             self.registry.check_entry(machine, entry, verdict)
 
     def observe_lease(self, machine: RegistryMachine, campaign: str, lease: Lease) -> None:
@@ -115,6 +121,9 @@ class Monitor:
         elif event.method is REPORT_WORK and not (event.reply.stale_holders or event.reply.needs_upload):
             for completion, verdict in zip(event.request.completions, event.reply.verdicts, strict=True):
                 self.registry.check_acknowledgement(completion, verdict)
+        elif event.method is ENSURE_REPLICAS:
+            if event.request.options.rereads_copy and Availability.DEGRADED in event.reply:
+                self.ledger.degraded_sites.add(get_site(event.target))
         elif event.method is GET_STATUS:
             sequence = self.machines[event.target].ledger.sequence
             self.view.check_status(event.reply, event.target, sequence, event.started_at)

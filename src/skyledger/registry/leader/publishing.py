@@ -19,6 +19,7 @@ from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.context import LeaderContext, attempt_step
+from skyledger.registry.leader.document_keeping import DocumentKeeper
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.queries import QueryHandler, collect_records
@@ -54,12 +55,14 @@ class Publisher:
         peers: Peers,
         replicator: BlockReplicator,
         queries: QueryHandler,
+        keeper: DocumentKeeper,
     ) -> None:
         self._context = context
         self._link = link
         self._peers = peers
         self._replicator = replicator
         self._queries = queries
+        self._keeper = keeper
 
     async def submit_campaign(self, _caller: Identity, request: SubmitRequest) -> None:
         validate_submission(request)
@@ -128,7 +131,12 @@ class Publisher:
         pairs = zip(request.seals, block_results, strict=True)
         if held_seals := [seal for seal, result in pairs if result == Availability.HELD]:
             await self._record_replicas(held_seals)
-        return document_results + block_results
+        results = document_results + block_results
+        if request.allows_down_stores and self._keeper.has_down_store:
+            for index, file in enumerate(request.list_files()):
+                if results[index] == Availability.DEGRADED and await self._keeper.secure_file(file):
+                    results[index] = Availability.HELD
+        return results
 
     async def _record_replicas(self, seals: list[Seal]) -> None:
         """A replica counts only once the ledger lists it: readers, repair and `status` know no other."""
@@ -195,13 +203,15 @@ class Publisher:
             async with start_locks[site]:
                 await asyncio.sleep(CONFIRM_INTERVAL_S)
             results = await attempt_step(self._confirm_at_site, site, request)
-            for index, file in enumerate([*request.documents, *(seal.manifest for seal in request.seals)]):
+            for index, file in enumerate(request.list_files()):
                 availability[file][site] = results[index] if results else Availability.UNREACHABLE
 
-        async def ask_site(site: str, documents: list[FileRef], seals: Sequence[Seal]) -> None:
-            requests = [ConfirmRequest(documents, [])] if documents else []
+        async def ask_site(
+            site: str, documents: list[FileRef], seals: Sequence[Seal], *, allows_down_stores: bool = False
+        ) -> None:
+            requests = [ConfirmRequest(documents, [], allows_down_stores)] if documents else []
             requests += [
-                ConfirmRequest([], batch)
+                ConfirmRequest([], batch, allows_down_stores)
                 for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
             ]
             concurrency = CONFIRMS_PER_STORE * len(self._context.cluster.sites[site].stores)
@@ -214,8 +224,19 @@ class Publisher:
             seals = {
                 site: [seal for seal in unconfirmed if site in candidates[seal][choice]] for site in sites
             }
-            await asyncio.gather(*(ask_site(site, documents, seals[site]) for site in sites))
-            documents = []
+            await asyncio.gather(
+                *(ask_site(site, [] if choice.start else documents, seals[site]) for site in sites)
+            )
+
+        async def ask_degraded_site(site: str) -> None:
+            def is_needed(file: FileRef) -> bool:
+                results = availability[file]
+                return results.get(site) == Availability.DEGRADED and not _is_confirmed(results)
+
+            seals = [seal for seal in candidates if is_needed(seal.manifest)]
+            await ask_site(site, list(filter(is_needed, documents)), seals, allows_down_stores=True)
+
+        await asyncio.gather(*map(ask_degraded_site, sites))
         return availability
 
     async def _confirm_at_site(self, site: str, request: ConfirmRequest) -> list[Availability]:

@@ -8,6 +8,7 @@ from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.document_keeping import DocumentKeeper
 from skyledger.registry.leader.documents import DocumentFetcher
 from skyledger.registry.leader.excluding import JobExcluder
 from skyledger.registry.leader.explaining import JobExplainer
@@ -73,7 +74,8 @@ class LeaderServices:
         )
         external_inputs = ExternalInputMonitor(context, peers)
         self.queries = QueryHandler(context, link, peers, self.reporter, external_inputs)
-        self.publisher = Publisher(context, link, peers, replicator, self.queries)
+        keeper = DocumentKeeper(context, replicator, self.monitor)
+        self.publisher = Publisher(context, link, peers, replicator, self.queries, keeper)
         self.controller = Controller(context, link, peers, self.receiver)
         self.row_router = RowRouter(context, peers)
         explainer = JobExplainer(self.dispatcher, self.reporter, self.receiver, checkpointer)
@@ -103,6 +105,7 @@ class LeaderServices:
         external_inputs.start()
         software.start()
         DocumentFetcher(context, replicator).start()
+        keeper.start()
         node_health.start()
         self.monitor.traffic.start()
         SchemaProposer(context, link, self.reuser, self.reporter).start()

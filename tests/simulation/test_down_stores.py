@@ -1,0 +1,99 @@
+"""R10: a release waits for no store that is down, and still survives the whole fault budget."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from skyledger.config.cluster import Role
+from skyledger.protocol.files import FileKind
+from skyledger.release.publish import publish_release
+from skyledger.system.errors import ReleaseRefusedError
+from tests.simulation.cluster import run_cluster
+from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN, Settings
+
+pytestmark = pytest.mark.slow
+
+KEEPING = "skyledger.registry.leader.document_keeping"
+SETTINGS = Settings(store_count=2, liveness_timeout_s=75.0, pipeline={"job_seconds": 0.1})
+
+
+async def complete_and_kill_stores(cluster, sites):
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    dead_stores = [cluster.list_hosts(site, Role.STORE)[1] for site in sites]
+    for host in dead_stores:
+        host.kill()
+    await asyncio.sleep(15)
+    return dead_stores
+
+
+def count_kept_documents(cluster):
+    hosts = cluster.list_hosts(role=Role.REGISTRY)
+    return sum(len(host.node.registry.kept_documents) for host in hosts if host.node)
+
+
+@pytest.mark.parametrize("sites", [SITES[1:], SITES[:2], SITES], ids=["others", "own and another", "all"])
+def test_campaign_publishes_while_one_of_two_stores_is_dead_at_several_sites(sites):
+    async def run_script(cluster):
+        dead_stores = await complete_and_kill_stores(cluster, sites)
+        await publish_release(cluster.operators[LYRA])
+        assert count_kept_documents(cluster)
+        for host in dead_stores:
+            host.start()
+        await cluster.wait_for_repairs()
+        await cluster.wait_until(lambda: not count_kept_documents(cluster), "the logs drop the documents")
+
+    run_cluster(run_script, SETTINGS)
+
+
+def test_release_with_dead_stores_survives_the_whole_fault_budget():
+    async def run_script(cluster):
+        dead_stores = await complete_and_kill_stores(cluster, SITES[1:])
+        with mock.patch(f"{KEEPING}.MAX_DELTA_PART_BYTES", 1000):
+            release = await publish_release(cluster.operators[LYRA])
+        cluster.destroy_site(LYRA)
+        for site in (WESTHAVEN, NORTHMOOR):
+            hosts = cluster.list_hosts(site, Role.STORE)[0], cluster.find_leader(site)
+            for host in hosts:
+                host.wipe_disk()
+            for host in hosts:
+                host.start()
+        assert not any(map(cluster.monitor.files.list_intact_stores, release.documents.values()))
+        for host in dead_stores:
+            host.start()
+        await cluster.wait_for_repairs()
+
+    run_cluster(run_script, SETTINGS)
+
+
+def test_documents_beyond_the_limit_of_the_log_wait_for_a_store():
+    async def run_script(cluster):
+        dead_stores = await complete_and_kill_stores(cluster, SITES[1:])
+        with mock.patch(f"{KEEPING}.MAX_KEPT_BYTES", 100):
+            with pytest.raises(ReleaseRefusedError) as refusal:
+                await publish_release(cluster.operators[LYRA])
+            assert not refusal.value.is_permanent and cluster.campaign.release is None
+            for host in dead_stores:
+                assert any(host.name in reason for reason in refusal.value.reasons)
+            dead_stores[0].start()
+            async with asyncio.timeout(20):
+                await cluster.publish_release()
+
+    run_cluster(run_script, SETTINGS)
+
+
+def test_new_replica_with_one_copy_does_not_count():
+    async def run_script(cluster):
+        await complete_and_kill_stores(cluster, SITES)
+        records = cluster.campaign.records.values()
+        record = next(item for item in records if len(item.holders) == 2)
+        for host in cluster.list_hosts(record.holders[1], Role.STORE):
+            host.kill()
+        await asyncio.sleep(5)
+        with pytest.raises(
+            ReleaseRefusedError, match=f"{FileKind.MANIFEST.name.lower()} .* block {record.block},"
+        ):
+            await publish_release(cluster.operators[record.holders[0]])
+
+    run_cluster(run_script, SETTINGS)
