@@ -50,6 +50,14 @@ A batch has 1,024 files on a store's own disk, where a late deletion equals one 
 | Leader | Stop counting a store after 20 s | A timeout, which only adds copies | |
 | Leader | Forget a removed store | Every file is confirmed on the others | |
 
+## Restores with supersession and pruning, and on S3
+
+Real processes, one run each, with one site on a shared filesystem or on SeaweedFS. After a backup of a complete campaign, a successor superseded it and was published, and pruning deleted its 10 packs.
+Everything was then restored, except for two stores that kept running and one that was suspended with its clock. The campaign was published, a second leader was elected, and the store resumed.
+
+On both backends no pack was deleted within 75 s, the sampled images had their digests, the release verified, and a later pruning deleted the inputs. The tester's own script passed too, once.
+The successor reused nothing, so a restore that undoes the pruning of reused packs was not tried. The simulation's random restores undo an acceptance, a cancellation or a pruning.
+
 ## What remains
 
 - **A confirmed batch on site storage.** A store that is suspended between a confirmation and its deletions, while the storage is restored, deletes those files when it resumes: at most 64.

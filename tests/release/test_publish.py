@@ -44,7 +44,7 @@ def test_unaccepted_blocks_refuse_the_release(campaign):
 
 
 def test_unavailable_stores_are_a_transient_refusal(campaign, monkeypatch):
-    async def fail_upload(files):
+    async def fail_upload(files, min_copy_count):
         raise RpcError(ErrorCode.UNAVAILABLE, "too few stores")
 
     monkeypatch.setattr(campaign.stores, "put_files", fail_upload)

@@ -56,7 +56,7 @@ async def test_copy_with_a_bad_sector_is_kept_but_not_counted():
     heartbeats = cluster.registries["lyra"].heartbeats
     file, _ = await cluster.put_file(100_000)
     store = cluster.list_holders(file)[0]
-    cluster.disks[store].set_full()  # Otherwise the repair overwrites the unreadable copy.
+    cluster.disks[store].set_full()  # Otherwise the repair replaces the unreadable copy.
     tokens = [heartbeats[store].contents_token]
     with fail_reads([cluster.disks[store]], file, offset=90_000):
         for _ in range(2):
