@@ -14,6 +14,7 @@ from skyledger.protocol.storage import Purpose
 from skyledger.raft import frames
 from skyledger.raft.errors import CorruptionError
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.leader.replication import describe_block_files
 from skyledger.registry.progress import BlockProgress
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.store.client import StoreClient
@@ -123,6 +124,10 @@ def _treat_errors_as_corruption(*arguments):
         raise CorruptionError(str(error)) from error
 
 
+def _omit_records(seal, options, **keys):
+    return describe_block_files(replace(seal, record_count=0), options, **keys)
+
+
 MUTATIONS = {
     "no_r2_copies": {
         "skyledger.worker.service.StoreClient": _create_single_copy_client,
@@ -186,6 +191,9 @@ MUTATIONS = {
         "skyledger.store.site_storage.SiteStorage.has_files": lambda *_: True,
     },
     "no_r17_retention": {"skyledger.registry.leader.stores.describe_retention": _ignore_successors},
+    "no_r18_facts": {"skyledger.worker.record_checks._find_stale_fact": lambda *_: ""},
+    "no_r18_upload": {"skyledger.worker.record_uploads.RecordUploads.list_uploads": lambda *_: []},
+    "no_r18_receipts": {"skyledger.registry.leader.replication.describe_block_files": _omit_records},
     "no_r20": {
         "skyledger.registry.scheduling.attribution.FailureAttributor._find_unproven_jobs": lambda *_: BitMap()
     },

@@ -17,6 +17,7 @@ from skyledger.net.rpc import RpcError
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.plan import Plan
 from skyledger.protocol import control
+from skyledger.release.source_software import add_source_software
 from skyledger.system.errors import InputError
 from tests.simulation.cluster import CAMPAIGN, POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.settings import LYRA, SKY, build_small_plan
@@ -39,7 +40,13 @@ def build_variant_plan(
 
 
 async def submit_plan(
-    cluster: SimulatedCluster, name: str, plan: Plan, site: str = LYRA, **keys: Any
+    cluster: SimulatedCluster,
+    name: str,
+    plan: Plan,
+    site: str = LYRA,
+    *,
+    asks_workers: bool = True,
+    **keys: Any,
 ) -> ReuseEstimate:
     """Supersede the open campaign, if any. `keys` are those of the campaign file."""
     client, config = cluster.operators[site], replace(cluster.settings.build_campaign_config(name), **keys)
@@ -48,6 +55,8 @@ async def submit_plan(
     cluster.has_one_plan = False
     await client.submit_campaign(config, plan, ancestry)
     cluster.plan = plan
+    if asks_workers:
+        ancestry = await add_source_software(client, ancestry, plan.pipeline, is_dry_run=True)
     return await estimate_reuse(client, ancestry, plan, request)
 
 
@@ -97,7 +106,9 @@ class RandomSuccession:
             reuse_from = random.choice([*sources[-1:] * 4, *sources] or [None])
             try:
                 site = random.choice(cluster.surviving_sites)
-                await submit_plan(cluster, name, plan, site, reuse_from=reuse_from, policy=policy)
+                await submit_plan(
+                    cluster, name, plan, site, asks_workers=False, reuse_from=reuse_from, policy=policy
+                )
             except (RpcError, InputError) as error:  # The site's copy of the ledger may be outdated.
                 logger.info("submitting %s failed: %s", name, error)
                 await asyncio.sleep(POLL_INTERVAL_S)

@@ -17,6 +17,7 @@ from tests.simulation import (
     test_recovery,
     test_site_restore,
     test_site_storage_views,
+    test_software_records,
     test_stalls,
     test_successors,
     test_suspensions,
@@ -64,6 +65,9 @@ CASES = [
         "R17.8",
         partial(test_successors.test_veto_and_late_exposure_run_only_their_jobs_and_survive_pruning, ()),
     ),
+    ("no_r18_facts", "R18", test_software_records.test_changed_file_reruns_its_stage_unless_it_is_accepted),
+    ("no_r18_upload", "R2", test_recovery.test_a_repeated_report_is_a_duplicate),
+    ("no_r18_receipts", "R6", test_software_records.test_records_survive_their_site_and_pruning),
     ("no_r20", "R20", test_expected_failures.test_an_outage_and_a_failover_exclude_only_the_bad_job),
     (
         "no_r22_read_errors",

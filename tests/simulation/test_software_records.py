@@ -25,6 +25,7 @@ from skyledger.system.errors import ReleaseRefusedError
 from skyledger.worker.completions import CompletionBuffer
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.record_checks import RecordChecker
+from tests.simulation import settings
 from tests.simulation.invariants.violations import check_rule
 from tests.simulation.loop import get_current_process
 from tests.simulation.scripting import simulate_cluster
@@ -42,7 +43,7 @@ from tests.simulation.test_successors import add_readers, check_release, list_pa
 
 pytestmark = pytest.mark.slow
 
-ONLY_LYRA = SETTINGS | {"shares": ((LYRA, 1.0),)}
+ONLY_LYRA = SETTINGS | {"shares": settings.ONLY_LYRA}
 MIXED = Waivers(allows_mixed_software=True)
 
 
@@ -83,7 +84,7 @@ def list_records(cluster):
 
 
 @simulate_cluster(**SETTINGS)
-async def test_changed_file_reruns_its_stage_unless_the_old_environment_is_accepted(cluster):
+async def test_changed_file_reruns_its_stage_unless_it_is_accepted(cluster):
     await run_campaign(cluster, "a", plan := build_plan(cluster))
     patches = list_patch_inputs(plan).keys()
     (digest,) = {row["environment_digest"] for key, row in read_rows(cluster).items() if key in patches}
@@ -198,18 +199,18 @@ async def test_worker_that_cannot_finish_its_check_is_named_and_costs_no_result(
         assert await wait_for_computed_jobs(cluster) == set()
 
 
-@simulate_cluster(**SETTINGS)
+@simulate_cluster(**SETTINGS | {"slot_count": 1})
 async def test_conflict_is_reported_at_once_and_refuses_the_release_until_a_successor_corrects_it(cluster):
     workers = [host.name for host in cluster.list_hosts(NORTHMOOR, Role.WORKER)]
     cluster.pipeline.describe_environment = lambda worker, stage: (  # Sites may differ.
         "outdated" if (worker, stage) == (workers[0], "image") else worker.partition("-")[0]
     )
-    cluster.pipeline.job_seconds, client = 5.0, cluster.operators[LYRA]
+    cluster.pipeline.job_seconds, client = 2.0, cluster.operators[LYRA]
     await submit_plan(cluster, "a", plan := build_plan(cluster))
     for worker in workers:
         await cluster.wait_until(
             lambda worker=worker: any(
-                use.worker.startswith(worker)
+                use.worker.startswith(worker) and use.stage == "image"
                 for use in cluster.find_leader(NORTHMOOR).node.registry.latest_campaign.list_software_uses()
             ),
             f"{worker} has a result",
@@ -224,8 +225,9 @@ async def test_conflict_is_reported_at_once_and_refuses_the_release_until_a_succ
 
     cluster.pipeline.job_seconds = 0.5
     await cluster.wait_for_acceptance()
-    cluster.find_leader(NORTHMOOR).kill()
+    (leader := cluster.find_leader(NORTHMOOR)).kill()
     await asyncio.sleep(10)
+    leader.start()
     assert (await client.get_status()).state == "blocked"
     with pytest.raises(ReleaseRefusedError, match="/opt/image differs between worker") as refusal:
         await publish_release(client)
@@ -299,6 +301,7 @@ async def test_variable_only_warns_and_prevents_reuse(cluster):
     assert await run_campaign(cluster, "c", plan, reuse_from="b") == all_jobs
 
 
+@mock.patch("skyledger.pipeline.loader.verify_code", lambda *_: None)
 @pytest.mark.parametrize("code_digest_version", [4, 5])
 def test_unobserved_results_refuse_a_release_unless_an_earlier_build_submitted_them(code_digest_version):
     @simulate_cluster(**SETTINGS)
@@ -319,7 +322,7 @@ def test_unobserved_results_refuse_a_release_unless_an_earlier_build_submitted_t
 
 
 @mock.patch("skyledger.registry.software.MAX_RECORD_COUNT", 5)
-@simulate_cluster(**ONLY_LYRA)
+@simulate_cluster(**ONLY_LYRA | {"slot_count": 1})
 async def test_site_with_too_many_records_gets_summaries_that_still_show_a_conflict(cluster):
     def describe_job(worker):
         is_late = len(job_numbers) > 40
@@ -341,7 +344,7 @@ async def test_site_with_too_many_records_gets_summaries_that_still_show_a_confl
 
 
 @simulate_cluster(**SETTINGS)
-async def test_records_survive_their_site_and_the_pruning_of_their_campaign(cluster):
+async def test_records_survive_their_site_and_pruning(cluster):
     cluster.pipeline.describe_environment = lambda worker, _: worker.partition("-")[0]
     all_jobs = await run_campaign(cluster, "a", plan := build_plan(cluster))
     assert await run_campaign(cluster, "b", plan, reuse_from="a") == set()

@@ -111,7 +111,13 @@ class LedgerChecker:
         """Return the files of an accepted block that must survive the loss of a site."""
         manifest = campaign.get_manifest(block)
         kinds = [FileKind.PUBLISHED, *([FileKind.INPUT] if campaign.has_unaccepted_reader(block) else [])]
-        return [manifest, *self._files.list_packs(manifest, kinds)] if manifest else []
+        if manifest is None:
+            return []
+        return [
+            manifest,
+            *self._files.list_packs(manifest, kinds),
+            *self._files.get_manifest(manifest).records,
+        ]
 
     def list_release_files(self, campaign: CampaignFacts) -> list[FileRef]:
         documents = campaign.release.documents.values() if campaign.release else ()

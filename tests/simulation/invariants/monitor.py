@@ -118,7 +118,9 @@ class Monitor:
             self.control.check_acknowledgement(event.request)
         elif event.reply is None:
             return
-        elif event.method is REPORT_WORK and not (event.reply.stale_holders or event.reply.needs_upload):
+        elif event.method is REPORT_WORK and not (
+            event.reply.stale_holders or event.reply.needs_upload or event.reply.has_too_many_records
+        ):
             for completion, verdict in zip(event.request.completions, event.reply.verdicts, strict=True):
                 self.registry.check_acknowledgement(completion, verdict)
         elif event.method is ENSURE_REPLICAS:

@@ -127,7 +127,7 @@ class RegistryChecker:
         self.schemas.check_verdict(view, completion, verdict)
         if verdict.is_revoked:
             return
-        for pack in completion.packs:
+        for pack in completion.list_files():
             self._check_copies(site, pack)
         outcomes = (
             self._read_reused_outcomes(view, completion)
