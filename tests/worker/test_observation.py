@@ -23,6 +23,12 @@ import numpy, pathlib, skyledger
     {keyword} skyledger.BatchResult(outputs, indexes=numpy.arange(len(batch)))
 def patch(job): ...
 """
+KILL_TRACER = """
+import os
+if not os.path.exists("{marker}"):
+    os.mkdir("{marker}")
+    os.kill(int(open("/proc/self/status").read().split("TracerPid:")[1].split()[0]) or os.getpid(), 9)
+"""
 
 
 @pytest.fixture
@@ -240,12 +246,54 @@ def test_job_gets_only_the_declared_variables(install_function, monkeypatch, kin
 def test_setuid_program_fails_and_names_the_remedy(install_function, data_directory, is_command):
     shutil.chown(program := shutil.copy(shutil.which("id"), data_directory), 65534)
     os.chmod(program, 0o4755)
-    script = f'[ "$({program} -u)" = 65534 ]'
+    script = f"{program} -u > image"  # It exits with code 0 either way.
     keys = build_command_keys(script) if is_command else {}
-    run_jobs(site := install_function(f"assert not os.system({script!r})", **keys), 1)
+    body = f"os.system({script!r}); return {{'image': pathlib.Path('image'), 'mask': b''}}"
+    run_jobs(site := install_function(body, **keys), 1)
     assert "set observe = false" in site.get_failure_messages()[0].partition("\n")[0]
-    site = install_function(f"assert not os.system({script!r})", observe=False, **keys)
+    assert_jobs_succeed(site := install_function(body, observe=False, **keys), 1)
+    assert b"65534\n" in site.files.values()
+
+
+def test_record_has_the_directories_of_path_that_lack_the_program(
+    install_function, data_directory, monkeypatch
+):
+    monkeypatch.setenv("PATH", f"{data_directory}:{os.environ['PATH']}")
+    site = install_function("pass", function=None, command=("touch", "image", "mask"))
     assert_jobs_succeed(site, 1)
+    assert list_records(site)[0].facts["type", f"{data_directory}/touch"] == "absent"
+
+
+def test_function_with_declared_variables_records_its_module_path(
+    install_function, data_directory, monkeypatch
+):
+    monkeypatch.setenv("PYTHONPATH", str(data_directory))
+    assert_jobs_succeed(site := install_function("pass", variables=()), 1)
+    assert ("variable", "env.PYTHONPATH") in list_records(site)[0].facts
+
+
+def test_changed_lock_file_discards_the_attempt(install_function, data_directory):
+    path = data_directory / "gain"
+    site = install_function(f"open('{path}', 'a').write('2')", observe=False, environment=str(path))
+    run_jobs(site, 1)
+    assert not site.completions and any("lock file" in problem for problem in list_problems(site))
+
+
+def test_killed_tracer_of_a_fork_server_uses_no_attempt(install_function, tmp_path_factory, monkeypatch):
+    async def run_leases():
+        async with site.start_worker(2):
+            await run_job(site, 0)
+            assert marker.exists() and not site.completions
+            await run_job(site, 0)
+
+    (directory := tmp_path_factory.mktemp("prefix") / "site-packages").mkdir()
+    marker = directory.with_name("killed")
+    (directory / "optics.py").write_text(KILL_TRACER.format(marker=marker))
+    monkeypatch.syspath_prepend(directory)
+    site = install_function("pass", imports="import optics", unchecked_inputs=(str(marker),))
+    uvloop.run(run_leases())
+    assert not site.failures
+    assert_file_is_recorded(site, directory / "optics.py")
 
 
 @pytest.mark.parametrize(

@@ -117,6 +117,16 @@ def test_job_that_signals_its_own_group_succeeds_in_one_run(install_script, dire
     assert site.list_done_jobs() == [0, 1, 2] and len((directory / "runs").read_text().split()) == 3
 
 
+def test_signal_to_a_subprocess_of_the_import_discards_the_attempt(install_function, directory):
+    (directory / "step.sh").write_text(build_step(directory))
+    header = f"IMAGE = subprocess.run(['sh', '{directory}/step.sh'], capture_output=True).stdout"
+    site = install_function(
+        "return {'image': IMAGE, 'mask': b''}", header=header, unchecked_inputs=(str(directory),)
+    )
+    signal_steps(site, directory, lambda pid, _: os.kill(pid, signal.SIGTERM))
+    assert not site.completions and not site.failures
+
+
 def test_suspension_discards_nothing(install_script, directory):
     def suspend_step(pid, _):
         for number in (signal.SIGSTOP, signal.SIGCONT):

@@ -20,7 +20,6 @@ from skyledger.software.tracer import find_tracing_problem
 from skyledger.specs.pipeline import CONTAINER_DIGEST, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
-from skyledger.worker.failures import format_failure
 from skyledger.worker.processes.environment import build_job_environment
 from skyledger.worker.results import Results
 
@@ -132,9 +131,7 @@ def get_tracing_context(pipeline: Pipeline, stage_name: str) -> Context | None:
     return observer.context if observer and not observer.unobserved_cause else None
 
 
-def attach_observations(results: Results, layers: Layers, failure_hint: str) -> Results:
-    for row, message in results.failures.items() if failure_hint else ():
-        results.failures[row] = format_failure(f"{failure_hint}: {message}")
+def attach_observations(results: Results, layers: Layers) -> Results:
     if not layers:
         return results
     values = {item.name: getattr(results, item.name) for item in fields(Results)}

@@ -67,7 +67,7 @@ class ChildCall(IsolatedCall):
         group = self.group
         if len(rows) == 1 and (process.job_count == 1 or not (process.key.is_shared or group.is_generator)):
             await self._check_failure(error)
-            self._emit_failure(rows, error, process.layers, process.failure_hint)
+            self._emit_failure(rows, error, process.layers)
             return []
         if len(rows) > 1 and not group.is_generator:
             return np.array_split(group.indexes[rows], 2 if group.stage.config.is_batch else len(rows))

@@ -45,9 +45,9 @@ class IsolatedCall(SlotCall):
         self._is_repeated = True
         return True
 
-    def _emit_failure(self, rows: IntArray, error: BaseException, layers: Layers, hint: str) -> None:
+    def _emit_failure(self, rows: IntArray, error: BaseException, layers: Layers) -> None:
         results = self._converter.convert_job_results(self.group.indexes[rows], [error])
-        self._emit_results(rows, attach_observations(results, layers, hint))
+        self._emit_results(rows, attach_observations(results, layers))
 
     def _check_space(self) -> None:
         self._context.space_monitor.check_interval(self._interval_start)

@@ -33,10 +33,12 @@ from skyledger.worker.processes.environment import build_job_environment
 from skyledger.worker.processes.launches import Exit, Launch, Report, ReportRequest, encode_frame, read_frame
 from skyledger.worker.processes.logs import LogCapture
 from skyledger.worker.processes.preloading import Preload
+from skyledger.worker.processes.timeouts import limit_running_time
 
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 SERVER_EXIT_TIMEOUT_S = 0.2
 IMPORT_TIMEOUT_S = 600.0
+START_TIMEOUT_S = 2 * IMPORT_TIMEOUT_S  # A function's server imports its libraries twice.
 STATE_SAMPLE_COUNT = 5
 STATE_SAMPLE_INTERVAL_S = 0.02
 MAX_PENDING_FORKS = 8  # This many fork requests fit in the socket's buffer, so sending never blocks.
@@ -67,7 +69,7 @@ class _StageServer:
             observation: Observation = pickle.loads(os.pread(self.observation_descriptor, size, 0))
         except (EOFError, pickle.UnpicklingError) as error:
             self.requests.close()  # The next child gets a new server.
-            raise InfrastructureError("the tracer of a function's fork server has failed") from error
+            raise InfrastructureError("a signal reached a function's fork server or its tracer") from error
         return observation
 
 
@@ -98,6 +100,7 @@ class ChildProcess:
         environment: Mapping[str, str] | None = None,
         context: Context | None = None,
         ignored_paths: Sequence[str] = (),
+        searches_path: bool = False,
     ) -> None:
         """`environment` has a command's variables. With `context`, the program is traced."""
         memory_mib = self.resources.memory_mib
@@ -114,6 +117,7 @@ class ChildProcess:
             output_names,
             context,
             ignored_paths,
+            searches_path,
         )
         self._writer.write(encode_frame(launch))
 
@@ -156,6 +160,11 @@ class ChildProcess:
         """Failures are grouped by their message, so it omits the directory's random name."""
         message = f"{self.name} {event}\n{log}".replace(f"{self.directory}/", "")
         return error_type(re.sub(r"/proc/\d+/cwd", supervisor.SCRATCH_NAME, message), log)
+
+    def check_interference(self, report: Report, log: str) -> None:
+        """Raise `ProcessError` if tracing has changed what a program did, even if the job ignored that."""
+        if report.failure_hint:
+            raise self.build_error(f"failed: {report.failure_hint}", log)
 
     def build_exit_error(self, outcome: Exit, log: str, detail: str = "") -> ProcessError:
         if outcome.code >= 0:
@@ -216,7 +225,7 @@ class ForkServer:
                     )
                     server = self._request_fork([*streams, supervisor_connection.fileno()], function)
                 stack.push_async_callback(_stop_supervisor, reader, writer)
-                if not (greeting := await read_frame(reader)):
+                if not (greeting := await _read_greeting(reader, server)):
                     raise OSError(f"cannot create a job directory: {log.take_text() or 'the fork failed'}")
             supervisor_pid, directory = greeting
             # The directory is still there only if the supervisor was killed.
@@ -303,6 +312,18 @@ class _ServerProcess:
                 pickle.dumps(Preload(module_name, parent_directory, IMPORT_TIMEOUT_S, has_siblings))
             )
         return server
+
+
+async def _read_greeting(reader: asyncio.StreamReader, server: _StageServer | None) -> tuple[int, str] | None:
+    """Return the supervisor's pid and directory, or None if its socket has closed."""
+    try:
+        async with limit_running_time(START_TIMEOUT_S):
+            greeting: tuple[int, str] | None = await read_frame(reader)
+    except TimeoutError:
+        if server:
+            server.requests.close()  # The next child gets a new server.
+        raise InfrastructureError(f"a fork server has not responded for {START_TIMEOUT_S:g} s") from None
+    return greeting
 
 
 async def _stop_supervisor(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -18,7 +18,7 @@ from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.checks import IsolatedCall
 from skyledger.worker.processes.child import ChildProcess
-from skyledger.worker.processes.launches import Exit, Report
+from skyledger.worker.processes.launches import Exit
 from skyledger.worker.processes.output_memory import LEAF_COPY_COUNT, check_output_size
 from skyledger.worker.processes.signals import UnknownSenderError, check_outside_signals
 from skyledger.worker.processes.timeouts import limit_running_time
@@ -28,11 +28,11 @@ DEFAULT_TIMEOUT_S = 24 * 3600.0
 
 
 class CommandCall(IsolatedCall):
-    _report: Report | None = None
+    _layers: Layers = ()
 
     async def run(self) -> list[IntArray]:
         while not await self._run_attempt():
-            self._report = None
+            self._layers = ()
         return []
 
     async def _run_attempt(self) -> bool:
@@ -49,7 +49,7 @@ class CommandCall(IsolatedCall):
                 if isinstance(error, UnknownSenderError) and await self._allow_repetition(error):
                     return False
                 await self._check_failure(error)
-                self._emit_failure(np.arange(1), error, *self._get_observations())
+                self._emit_failure(np.arange(1), error, self._layers)
                 return True
             self._check_space()  # A program may ignore a failed write, and leave a truncated output.
             # Outputs wait on disk, so that the worker's memory does not grow with its slots.
@@ -63,11 +63,8 @@ class CommandCall(IsolatedCall):
                 results.indexes = self.group.indexes
                 results.duration_s, results.peak_memory_mib = duration_s, outcome.peak_memory_mib
                 await child.stop()  # The next job of this slot needs the directory's space.
-                self._emit_prefix(attach_observations(results, *self._get_observations()))
+                self._emit_prefix(attach_observations(results, self._layers))
         return True
-
-    def _get_observations(self) -> tuple[Layers, str]:
-        return ((self._report.observation,), self._report.failure_hint) if self._report else ((), "")
 
     async def _run_program(
         self, stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess
@@ -81,6 +78,7 @@ class CommandCall(IsolatedCall):
             output_names=[config.get_file_name(name) for name in config.outputs if name != LOG_OUTPUT],
             environment=self._context.fork_server.build_environment(pipeline, batch.stage_name),
             context=get_tracing_context(pipeline, batch.stage_name),
+            searches_path=child.name == (config.command or ())[0],
             ignored_paths=list_input_paths(config, batch),
         )
         started_at = get_time()
@@ -91,7 +89,7 @@ class CommandCall(IsolatedCall):
             event = await child.describe_timeout(f"timeout_s = {timeout_s:g}")
             await child.stop()
             raise child.build_error(event, child.log.take_text()) from None
-        self._report = outcome.report
+        self._layers = (outcome.report.observation,) if outcome.report else ()
         return outcome, get_time() - started_at
 
 
@@ -99,6 +97,7 @@ def _check_exit(config: StageSpec, child: ChildProcess, outcome: Exit, log: str)
     """Raise `ProcessError`, `ExcludeJob` or `InfrastructureError` unless the program has succeeded."""
     if outcome.report and not outcome.has_exceeded_memory:
         check_outside_signals(outcome.report.outside_signals, child.name, log)
+        child.check_interference(outcome.report, log)
     if outcome.code != 0:
         last_line = log.strip().rpartition("\n")[2].strip()
         if outcome.code == config.exclude_exit_code:

@@ -23,6 +23,8 @@ _NO_DEFAULT_CREDENTIALS = {
 def build_job_environment(worker_environment: Mapping[str, str], stage: StageSpec | None) -> dict[str, str]:
     """Return the variables that all jobs of `stage` get. None stands for a stage without keys."""
     core_count, names = (stage.cores, stage.variables) if stage else (None, None)
+    if stage and names is not None and not stage.command:
+        names = (*names, "PYTHONPATH")  # A function has the worker's `sys.path`, so its record needs this.
     variables = select_variables(worker_environment, names).items()
     return {
         **ENVIRONMENT_DEFAULTS,

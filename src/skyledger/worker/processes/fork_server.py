@@ -17,6 +17,7 @@ import fcntl
 import gc
 import os
 import pickle
+import shutil
 import signal
 import socket
 import sys
@@ -27,6 +28,7 @@ from typing import NamedTuple
 from skyledger.software.context import Context
 from skyledger.system.process import tune_process
 from skyledger.worker.processes.forks import adopt_orphans, fork_process
+from skyledger.worker.processes.launches import Launch
 from skyledger.worker.processes.supervisor import IGNORED_SIGNALS, Program, supervise_program
 from skyledger.worker.processes.tracing import trace_server_start
 
@@ -98,7 +100,10 @@ def _start_function_server(requests: int, launch_descriptor: int, observation_de
     execute_server(0)
 
 
-def _execute_command(arguments: list[str], _descriptors: list[int]) -> None:
+def _execute_command(launch: Launch, _descriptors: list[int]) -> None:
     for signal_number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores these, which exec preserves.
         signal.signal(signal_number, signal.SIG_DFL)
-    os.execv(arguments[0], arguments)
+    program, *arguments = launch.arguments
+    if launch.searches_path:  # The record must have the directories that lack the program too.
+        program = shutil.which(os.path.basename(program)) or program
+    os.execv(program, [program, *arguments])

@@ -34,6 +34,7 @@ from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.import_state import ImportState
 from skyledger.worker.processes.job_forks import JobForker
+from skyledger.worker.processes.launches import Launch
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
@@ -70,7 +71,7 @@ class ReplyBatch(NamedTuple):
     has_sigterm: bool
 
 
-def serve_calls(_arguments: list[str], descriptors: list[int]) -> None:
+def serve_calls(_launch: Launch, descriptors: list[int]) -> None:
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
     # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
     signal.signal(signal.SIGTERM, workspace.record_sigterm)

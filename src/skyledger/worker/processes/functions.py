@@ -87,7 +87,6 @@ class FunctionProcess:
         self.job_count = 0  # The total over the process's calls so far.
         # What its server, its import and its jobs have read. The last starts anew with each isolated call.
         self.layers: Layers = ()
-        self.failure_hint = ""
         self._context = context
         self._tracing_context = get_tracing_context(key.pipeline, key.stage_name)
         stage = key.pipeline.stages[key.stage_name]
@@ -161,24 +160,24 @@ class FunctionProcess:
             tasks.create_task(self._exchange_messages(child, AsyncChannel(channel), tasks))
             outcome, log = await child.wait_for_exit(), child.log.take_text()
             if outcome.report and not outcome.has_exceeded_memory:
-                self._add_report(child, outcome.report)
+                self._add_report(child, outcome.report, log)
                 check_outside_signals(self._signal_names, child.name, log)
             raise child.build_exit_error(outcome, log)
 
-    def _add_report(self, child: ChildProcess, report: Report) -> None:
+    def _add_report(self, child: ChildProcess, report: Report, log: str) -> None:
         assert child.server is not None
         if self.layers:
             self.layers = (*self.layers[:-1], merge_observations(self.layers[-1], report.observation))
         else:
             self.layers = (child.server.observation, report.observation, _NO_FACTS)
         self._signal_names += report.outside_signals
-        self.failure_hint = report.failure_hint
+        child.check_interference(report, log)
 
     async def _request_report(
-        self, child: ChildProcess, *, ends_job: bool, paths: Sequence[str] = ()
+        self, child: ChildProcess, *, ends_job: bool, paths: Sequence[str] = (), log: str = ""
     ) -> None:
         if self._tracing_context:
-            self._add_report(child, await child.request_report(ends_job=ends_job, ignored_paths=paths))
+            self._add_report(child, await child.request_report(ends_job=ends_job, ignored_paths=paths), log)
 
     async def _exchange_messages(
         self, child: ChildProcess, channel: AsyncChannel, tasks: asyncio.TaskGroup
@@ -201,6 +200,8 @@ class FunctionProcess:
                 await channel.wait_for_message()
                 await channel.read_message()
                 await self._request_report(child, ends_job=False)
+                # Every job would inherit the partial result of an import's subprocess.
+                check_outside_signals(self._signal_names, child.name, "")
             limit = f"timeout_s = {config.timeout_s or 0:g}"
             async with limit_running_time(None) as timeout, _block_on_disconnect():
                 tasks.create_task(self._send_requests(child, channel, timeout))
@@ -232,7 +233,7 @@ class FunctionProcess:
                 raise batch
             sys.stderr.write(log := child.log.take_text())
             is_last_reply = not self.key.is_shared and batch.replies[-1].unfinished is not None
-            await self._request_report(child, ends_job=is_last_reply)
+            await self._request_report(child, ends_job=is_last_reply, log=log)
             self._check_signals(child, batch, log)
             if batch.import_cause:
                 self._record_import_cause(batch.import_cause)
@@ -270,7 +271,7 @@ class FunctionProcess:
                 self._on_idle(self)
         if reply.results is not None:
             reply.results.log = log if reply.results.failures else ""
-            call.on_results(attach_observations(reply.results, self.layers, self.failure_hint))
+            call.on_results(attach_observations(reply.results, self.layers))
 
     def _record_import_cause(self, cause: str) -> None:
         if self._stage_id not in self._context.reimported_stages:

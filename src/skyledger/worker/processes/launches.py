@@ -26,6 +26,7 @@ class Launch(NamedTuple):
     output_names: Sequence[str] = ()  # A command's output files, in its working directory.
     context: Context | None = None  # None runs the program without a tracer.
     ignored_paths: Sequence[str] = ()  # A command's own inputs, which its record omits.
+    searches_path: bool = False  # Whether the worker has found the command's program on PATH.
 
 
 class ReportRequest(NamedTuple):

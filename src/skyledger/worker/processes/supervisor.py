@@ -49,8 +49,8 @@ IGNORED_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 _SIGCHLD_SET = struct.pack("Q120x", 1 << signal.SIGCHLD - 1)
 _signalfd = ctypes.CDLL(None, use_errno=True).signalfd
 
-# Runs in the new process, with the arguments and the further descriptors from the worker.
-Program = Callable[[list[str], list[int]], None]
+# Runs in the new process, with the further descriptors from the worker.
+Program = Callable[[Launch, list[int]], None]
 
 
 class SignalFlag:
@@ -77,7 +77,7 @@ def supervise_program(program: Program, parent_directory: str, descriptors: list
     def run_program(launch: Launch) -> None:
         connection.close()
         _prepare_process(launch)
-        program(launch.arguments, descriptors[4:])
+        program(launch, descriptors[4:])
 
     for target, source in enumerate(descriptors[:3]):
         os.dup2(source, target)

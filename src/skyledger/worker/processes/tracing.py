@@ -54,7 +54,7 @@ def trace_server_start(
     """Trace `run` until it calls `leave_tracer`, write the `Observation` to `descriptor`, and exit.
 
     No process can remove a seccomp filter, and the server's supervisors must have none. So this tracer stops
-    at every system call, and its exit detaches it.
+    at every system call, and its exit detaches it. After a signal from outside, it writes nothing.
     """
     requests: list[int] = []
     signal.signal(_DETACH_SIGNAL, lambda number, _: requests.append(number))
@@ -65,8 +65,9 @@ def trace_server_start(
             program.tracer.handle_status(*os.waitpid(-1, WAIT_FLAGS))
         except ChildProcessError:
             os._exit(1)
-    with open(descriptor, "wb") as file:
-        pickle.dump(program.take_report(ends_job=False).observation, file)
+    if not (report := program.take_report(ends_job=False)).outside_signals:
+        with open(descriptor, "wb") as file:
+            pickle.dump(report.observation, file)
     os._exit(0)
 
 
