@@ -81,8 +81,8 @@ class EmulatedWorker:
             self._poller.request_poll()
 
     def _build_completion(self, lease: work.Lease, duration_s: float) -> work.Completion:
-        stage = self._pipeline.patch if lease.inputs else self._pipeline.image
-        dtype = get_record_dtype(len(stage.outputs), bool(lease.inputs))
+        stage = self._pipeline.stage_table[bool(lease.inputs)]
+        dtype = get_record_dtype(len(self._pipeline.stages[stage.name].outputs), stage.dimension)
         records = np.zeros(len(BitMap.deserialize(lease.jobs)), dtype)
         records["attempt"] = lease.attempt
         rows = encode_rows(

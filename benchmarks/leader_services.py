@@ -97,7 +97,7 @@ class Stubs:
         size = request.job_count * BYTES_PER_IMAGE
         await self._wait_for_store(size)
         manifest = FileRef(request.campaign, request.block, request.epoch, FileKind.MANIFEST, digest, size)
-        pack_sizes = (0, request.job_count * BYTES_PER_PATCH) if request.is_patch_block else (size, 0)
+        pack_sizes = (0, request.job_count * BYTES_PER_PATCH) if request.stage.has_catalog else (size, 0)
         return Seal(manifest, hash_manifests(request.inputs), *pack_sizes, request.job_count, 1, 0)
 
     async def ensure_replicas(self, files: list[FileRef], _options: object) -> list[storage.Availability]:

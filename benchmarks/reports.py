@@ -10,6 +10,7 @@ from skyledger.config.scenario import Scenario
 from skyledger.formats.rows_header import DIGEST_BYTES, USAGE_DTYPE, Rows, encode_rows, get_record_dtype
 from skyledger.protocol.files import FileKind, FileRef, hash_manifests
 from skyledger.protocol.work import Completion
+from skyledger.specs.stages import Dimension
 
 OUTPUT_COUNT = 5
 DETECTOR_COUNT = 189
@@ -22,7 +23,7 @@ class Batch(NamedTuple):
 
 
 def draw_records(batch: Batch, random: np.random.Generator) -> np.ndarray:
-    records = np.empty(len(batch.jobs), get_record_dtype(OUTPUT_COUNT, False))
+    records = np.empty(len(batch.jobs), get_record_dtype(OUTPUT_COUNT, Dimension.DETECTOR))
     words = random.bit_generator.random_raw((len(records), OUTPUT_COUNT * DIGEST_BYTES // 8))
     records["sha256"] = words.view(f"V{DIGEST_BYTES}")
     records["size"] = random.integers(1, 512, records["size"].shape)

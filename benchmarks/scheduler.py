@@ -174,7 +174,7 @@ class Worker:
         site = self._site
         while lease := await self._queue.get():
             jobs, job_s = BitMap.deserialize(lease.jobs), IMAGE_JOB_S
-            if site.graph.is_patch_block(lease.block):
+            if site.graph.is_shard(lease.block):
                 job_s = PATCH_JOB_S
                 site.patch_workers[lease.block].add(self._name)
             while job_count := min(len(jobs), round(CALL_S / job_s)):

@@ -84,7 +84,7 @@ async def read_result(client: OperatorClient, name: str, plan: Plan) -> Campaign
         assert record.seal is not None
         manifest = Manifest(await client.stores.read_file(record.seal.manifest, record.holders))
         has_run = get_null_mask(manifest.read_columns(["reused_from"])[0])
-        if plan.graph.is_patch_block(record.block):
+        if plan.graph.is_shard(record.block):
             patches, digests = manifest.read_columns(["patch", "catalog_sha256"]).to_pydict().values()
             result.leaf_digests.update(zip(patches, digests, strict=True))
             result.run_patches.update(np.array(patches)[has_run].tolist())

@@ -83,6 +83,7 @@ class ShardFiles:
     def _seal_block(self, block, batches):
         graph, completions = self._plan.graph, []
         origin = {"campaign": CAMPAIGN, "block": block, "epoch": 1, "pipeline": self._plan.pipeline}
+        origin["stage"] = graph.get_stage(block)
         inputs = [self.blocks[source].seal.manifest for source in graph.inputs[block]]
         for outcomes in batches:
             completion, packs = build_completion(
@@ -92,7 +93,6 @@ class ShardFiles:
             self._files.update(packs)
         request = SealRequest(
             site=SITE,
-            is_patch_block=graph.is_patch_block(block),
             job_count=graph.job_counts[block],
             plan_digest=PLAN_DIGEST,
             inputs=inputs,

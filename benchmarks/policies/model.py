@@ -112,7 +112,7 @@ class Model:
     def draw_durations(self, block: int, job_count: int) -> np.ndarray:
         synthetic = self._scenario.campaign.pipeline.synthetic
         median_s = synthetic.image_seconds
-        if self._plan.graph.is_patch_block(block):
+        if self._plan.graph.is_shard(block):
             median_s = self._scale_patch_jobs(block, synthetic.patch_seconds)
         return (
             self._options.time_scale
@@ -123,7 +123,7 @@ class Model:
     def compute_block_bytes(self, block: int) -> tuple[int, int, int]:
         """Return the sizes of the manifest, the INPUT packs and the published outputs."""
         job_count, pipeline = self._plan.graph.job_counts[block], self._plan.pipeline
-        is_patch = self._plan.graph.is_patch_block(block)
+        is_patch = self._plan.graph.is_shard(block)
         pack_bytes = (0, job_count * self._published_bytes) if is_patch else (job_count * self.input_bytes, 0)
         return estimate_manifest_bytes(self._plan.graph, pipeline, block), *pack_bytes
 

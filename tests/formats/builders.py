@@ -9,6 +9,7 @@ from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve
 from skyledger.formats.rows import ImageProvenance, Outcomes, build_completion
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.storage import SealRequest
+from tests.stages import IMAGE_STAGE, PATCH_STAGE
 
 PIPELINE = resolve_pipeline(PipelineConfig(synthetic=SyntheticPipeline()))
 BLOCK = 7
@@ -47,6 +48,7 @@ def complete_outcomes(outcomes: Outcomes, worker: str = "a"):
         slot_seconds=1.0,
         worker=worker,
         pipeline=PIPELINE,
+        stage=IMAGE_STAGE if isinstance(outcomes.provenance, ImageProvenance) else PATCH_STAGE,
     )
 
 
@@ -54,7 +56,7 @@ def complete_jobs(jobs: Sequence[int], worker: str = "a", **overrides):
     return complete_outcomes(make_outcomes(jobs, worker, **overrides), worker)
 
 
-def make_seal_request(job_count: int, *, is_patch_block: bool = False, inputs=()) -> SealRequest:
+def make_seal_request(job_count: int, *, stage=IMAGE_STAGE, inputs=()) -> SealRequest:
     return SealRequest(
-        "dr1", BLOCK, EPOCH, "lyra", is_patch_block, job_count, b"p" * 32, PIPELINE, list(inputs), [], []
+        "dr1", BLOCK, EPOCH, "lyra", stage, job_count, b"p" * 32, PIPELINE, list(inputs), [], []
     )

@@ -22,6 +22,7 @@ from tests.formats.builders import (
     make_output,
     make_seal_request,
 )
+from tests.stages import PATCH_STAGE
 
 JOB_COUNT = 12
 NAMES = PIPELINE.image.outputs
@@ -128,7 +129,7 @@ def complete_patch_jobs(jobs, row_counts, dropped_row_counts):
 
 def test_dropped_rows_of_version_1_completions_stay_unknown():
     first, second = complete_patch_jobs([1], [4], [9]), complete_patch_jobs([2, 0, 1], [0, 3, 3], [7, 2, 5])
-    request = make_seal_request(3, is_patch_block=True)
+    request = make_seal_request(3, stage=PATCH_STAGE)
     seal, manifest = build_manifest(request, [first, second])
     assert [row["dropped_row_count"] for row in read_rows(manifest)] == [2, 9, 7]
     assert (seal.dropped_rows, Manifest(manifest).count_dropped_rows()) == (DroppedRows(18, 1, True), 18)

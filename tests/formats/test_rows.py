@@ -19,6 +19,7 @@ from skyledger.formats.sealing import build_manifest
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.work import MAX_COMPLETION_JOBS
 from tests.formats.builders import PIPELINE, complete_jobs, make_outcomes, make_output, make_seal_request
+from tests.stages import IMAGE_STAGE
 
 
 def test_pack_holds_each_output_contiguously_in_job_order():
@@ -32,7 +33,7 @@ def test_pack_holds_each_output_contiguously_in_job_order():
         FileKind.INTERMEDIATE: join_outputs("variance", "mask", "psf", "sources"),
     }
     assert [file.digest for file in completion.packs] == [hashlib.sha256(data).digest() for _, data in packs]
-    assert validate_completion(completion, 6, PIPELINE, False) == BitMap([0, 2, 5])
+    assert validate_completion(completion, 6, PIPELINE, IMAGE_STAGE) == BitMap([0, 2, 5])
 
 
 def test_sliced_output_arrays_give_the_same_completion():
@@ -43,7 +44,7 @@ def test_sliced_output_arrays_give_the_same_completion():
 def test_completion_of_only_excluded_jobs_has_no_packs():
     completion, packs = complete_jobs([0], exclusions={0: "\udcff" + "x" * 10_000})
     assert packs == []
-    assert validate_completion(completion, 1, PIPELINE, False) == BitMap([0])
+    assert validate_completion(completion, 1, PIPELINE, IMAGE_STAGE) == BitMap([0])
 
 
 @pytest.mark.slow
@@ -97,7 +98,7 @@ ROWS = decode_rows(COMPLETION.rows)
 )
 def test_malformed_completion_is_rejected(changes, message):
     with pytest.raises(ValueError, match=message):
-        validate_completion(replace(COMPLETION, **changes), 4, PIPELINE, False)
+        validate_completion(replace(COMPLETION, **changes), 4, PIPELINE, IMAGE_STAGE)
 
 
 @pytest.mark.slow
@@ -110,7 +111,7 @@ def test_corrupted_completion_is_rejected_or_seals(field, index, mask):
     data[index % len(data)] ^= mask
     completion = replace(completion, **{field: bytes(data)})
     try:
-        validate_completion(completion, 8, PIPELINE, False)
+        validate_completion(completion, 8, PIPELINE, IMAGE_STAGE)
     except ValueError:
         return
     _, manifest = build_manifest(make_seal_request(8), [completion, complete_jobs(range(8))[0]])

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.specs.pipeline import ExternalInputSpec, PipelineSpec, StageSpec
-from skyledger.specs.reuse import STAGE_NAMES, Origin, ReuseSpec
+from skyledger.specs.reuse import Origin, ReuseSpec
 
 SPEC = PipelineSpec(
     "1",
@@ -26,7 +26,7 @@ def earlier(tmp_path):
 def compare_stages(pipeline, earlier, waived_stages=()):
     reuse = ReuseSpec((), (), dict.fromkeys(waived_stages, (earlier.version,)))
     origin = Origin("dr1", earlier, waived_stages)
-    return [reuse.list_differences(pipeline, origin, name) for name in STAGE_NAMES]
+    return [reuse.list_differences(pipeline, origin, name) for name in SPEC.stages]
 
 
 @pytest.mark.parametrize(
@@ -44,7 +44,7 @@ def test_changed_file_affects_its_readers_and_only_code_is_waived(tmp_path, earl
     pipeline = pin_pipeline(SPEC, tmp_path)
     assert pipeline.code_digest != earlier.code_digest
     assert compare_stages(pipeline, earlier) == expected
-    assert compare_stages(pipeline, earlier, STAGE_NAMES) == ([[], []] if ".py" in name else expected)
+    assert compare_stages(pipeline, earlier, SPEC.stages) == ([[], []] if ".py" in name else expected)
 
 
 @pytest.mark.parametrize(
@@ -58,7 +58,7 @@ def test_changed_file_affects_its_readers_and_only_code_is_waived(tmp_path, earl
     ],
 )
 def test_changed_setting_is_never_waived(tmp_path, earlier, fields, expected):
-    assert compare_stages(pin_pipeline(replace(SPEC, **fields), tmp_path), earlier, STAGE_NAMES) == expected
+    assert compare_stages(pin_pipeline(replace(SPEC, **fields), tmp_path), earlier, SPEC.stages) == expected
 
 
 def test_new_version_needs_reuse_versions_unless_an_earlier_release_pinned_it(tmp_path, earlier):

@@ -64,7 +64,7 @@ def test_sweep_of_a_grid_has_a_shorter_frontier_than_rings(monkeypatch):
 
     def sum_frontiers():
         site = build_site(graph, [LYRA if cell == (5, 2) else NORTHMOOR for cell in cells])
-        shards = list(filter(graph.is_patch_block, site.scheduler.queue.ranks))
+        shards = list(filter(graph.is_shard, site.scheduler.queue.ranks))
         return sum(len(find_frontier(site.campaign, shards[:count])) for count in range(len(shards)))
 
     greedy_total = sum_frontiers()

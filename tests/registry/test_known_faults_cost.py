@@ -41,7 +41,7 @@ def measure_shard_cost(shard_count: int, accepted_count: int) -> int:
 
     graph = build_strip_graph(shard_count)
     site = SiteHarness(LedgerHarness([NORTHMOOR] * graph.block_count, graph))
-    shards = list(filter(graph.is_patch_block, site.scheduler.queue.ranks))
+    shards = list(filter(graph.is_shard, site.scheduler.queue.ranks))
     for shard in shards[:accepted_count]:
         process_shard(shard)
     return count_executed_lines(lambda: process_shard(shards[accepted_count]))

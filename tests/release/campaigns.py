@@ -206,7 +206,7 @@ class FakeCampaign:
             block=block,
             epoch=record.epoch,
             site=record.owner,
-            is_patch_block=graph.is_patch_block(block),
+            stage=graph.get_stage(block),
             job_count=graph.job_counts[block],
             plan_digest=self.spec.plan.digest,
             pipeline=self.plan.pipeline,
@@ -261,7 +261,7 @@ class FakeCampaign:
         record = BlockRecord(block, holders[0], 2 if block == 0 else 1)
         request = self.make_seal_request(record)
         completion, packs = build_completion(
-            self.make_patch_outcomes(block) if request.is_patch_block else self.make_image_outcomes(block),
+            self.make_patch_outcomes(block) if request.stage.has_catalog else self.make_image_outcomes(block),
             campaign=NAME,
             block=block,
             epoch=request.epoch,
@@ -269,6 +269,7 @@ class FakeCampaign:
             slot_seconds=1.0,
             worker=f"{record.owner}-worker-0",
             pipeline=self.plan.pipeline,
+            stage=request.stage,
         )
         seal, manifest = build_manifest(request, [completion])
         self.stores.add_files([*packs, (seal.manifest, manifest)], holders)

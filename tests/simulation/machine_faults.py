@@ -172,7 +172,7 @@ class MachineFaults:
         graph, unfinished, succeeded = campaign.spec.graph, set(), set()
         for block, record in campaign.records.items():
             outcomes = cluster.monitor.registry.outcomes[campaign.spec.name, block, record.epoch]
-            success_count, is_patch = sum(map(any, outcomes.values())), graph.is_patch_block(block)
+            success_count, is_patch = sum(map(any, outcomes.values())), graph.is_shard(block)
             if len(outcomes) < graph.job_counts[block]:
                 unfinished.add((record.owner, is_patch))
             has_inputs = not is_patch or campaign.spec.policy.keep_intermediates

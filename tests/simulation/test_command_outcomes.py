@@ -281,7 +281,7 @@ async def test_exclusion_during_a_match_holds_and_the_other_results_are_reused(c
 
     async def match_and_exclude(stores, request, shard):
         completions = await match_block(stores, request, shard)
-        if not excluded_blocks and plan.graph.is_patch_block(request.block):
+        if not excluded_blocks and plan.graph.is_shard(request.block):
             excluded_blocks.append(request.block)
             client = await JobsClient.connect(cluster.operators[LYRA], "b")
             counts = await client.exclude_jobs({request.block: BitMap([0])}, "satellite")

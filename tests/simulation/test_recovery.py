@@ -201,7 +201,7 @@ async def test_a_block_lost_while_its_checkpoint_is_in_flight_is_fetched(cluster
         if event.method is not PROPOSE_COMMAND or not isinstance(event.request.command, Checkpoint):
             return None
         manifests = (item.seal.manifest for item in event.request.command.blocks)
-        return next((file for file in manifests if cluster.plan.graph.is_patch_block(file.block)), None)
+        return next((file for file in manifests if cluster.plan.graph.is_shard(file.block)), None)
 
     await cluster.submit_campaign()
     event = await cluster.wait_for_event(

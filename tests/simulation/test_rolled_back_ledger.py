@@ -21,8 +21,10 @@ pytestmark = pytest.mark.slow
 def alter_leases(lease_changes, pipeline_changes):
     add_lease = LeaseTable.add_lease
 
-    def add_altered_lease(table, grant, pipeline, now):
-        return add_lease(table, replace(grant, **lease_changes), replace(pipeline, **pipeline_changes), now)
+    def add_altered_lease(table, grant, stage, pipeline, now):
+        return add_lease(
+            table, replace(grant, **lease_changes), stage, replace(pipeline, **pipeline_changes), now
+        )
 
     return mock.patch.object(LeaseTable, "add_lease", autospec=True, side_effect=add_altered_lease)
 

@@ -100,7 +100,7 @@ async def test_shard_of_new_leaves_does_not_displace_the_inherited_schema(cluste
     match_block, may_match = Reuser._match_block, asyncio.Event()
 
     async def delay_match(reuser, campaign, request):
-        if campaign.site == LYRA and campaign.graph.is_patch_block(request.block):
+        if campaign.site == LYRA and campaign.graph.is_shard(request.block):
             await may_match.wait()
         await match_block(reuser, campaign, request)
 

@@ -190,7 +190,7 @@ class FakeSite:
             block=block,
             epoch=1,
             site="lyra",
-            is_patch_block=graph.is_patch_block(block),
+            stage=graph.get_stage(block),
             job_count=graph.job_counts[block],
             plan_digest=self.plan_file.digest,
             pipeline=self.plan.pipeline,
@@ -265,8 +265,8 @@ class FakeSite:
     def _answer_report(self, request: ReportRequest) -> ReportReply:
         graph = self.plan.graph
         for item in request.completions:
-            job_count, is_patch_block = graph.job_counts[item.block], graph.is_patch_block(item.block)
-            validate_completion(item, job_count, self.plan.pipeline, is_patch_block)
+            job_count, stage = graph.job_counts[item.block], graph.get_stage(item.block)
+            validate_completion(item, job_count, self.plan.pipeline, stage)
             assert all(pack in self.files for pack in item.packs), "R2: reported before it was stored"
         refusals = [self._schemas.admit_completion(item, None) for item in request.completions]
         self.completions += [

@@ -106,7 +106,8 @@ def _run_from_file(campaign_path: Path, key: JobKey, site: str | None, uses_debu
     expander = PlanExpander(plan := build_plan(config))
     job = find_job(expander, key)
     site = site or next(name for name in config.shares if plan.graph.can_run(job.block, name))
-    pipeline = run_coroutine(_import_stage(plan.pipeline, "image", campaign_path.parent, uses_debugger))
+    stage_name = plan.graph.get_stage_name(job.block)
+    pipeline = run_coroutine(_import_stage(plan.pipeline, stage_name, campaign_path.parent, uses_debugger))
     return run_coroutine(run_job(expander, pipeline, job, site))
 
 
@@ -123,7 +124,8 @@ async def _run_from_cluster(
     await warn_if_stale(client)
     outline = await client.get_outline(campaign or (config.name if config else None))
     expander = PlanExpander(await load_plan(client, outline))
-    job, stage_name = find_job(expander, key), "patch" if isinstance(key, int) else "image"
+    job = find_job(expander, key)
+    stage_name = expander.plan.graph.get_stage_name(job.block)
     directory: Path | None
     if campaign_path and config:
         pipeline, directory = resolve_pipeline(config.pipeline), campaign_path.parent
@@ -137,7 +139,7 @@ async def _run_from_cluster(
     source = ClusterInputs(client, outline.name)
     results = await run_job(expander, loaded, job, client.site, source)
     summaries = results.leaves[0].table_summaries if results.leaves else ()
-    for name, summary in zip((CATALOG_OUTPUT, *pipeline.patch.tables), summaries, strict=False):
+    for name, summary in zip((CATALOG_OUTPUT, *pipeline.stages[stage_name].tables), summaries, strict=False):
         if summary.position_fault:
             cause = POSITION_CAUSES.get(summary.position_fault, "ra and dec are not ICRS degrees")
             print_diagnostic(

@@ -87,7 +87,7 @@ def show_trace(
         else:
             trace = await tracer.trace_exposure(str(exposure_id), detector, page)
         if output_format == OutputFormat.PROV_JSON:
-            print_json(build_prov_document(trace, tracer.pipelines[0].patch.inputs))
+            print_json(build_prov_document(trace, tracer.pipelines[0].catalog_stage.inputs))
         elif as_json or output_format == OutputFormat.JSON:
             print_json(trace)
         else:

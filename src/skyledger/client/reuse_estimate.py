@@ -40,7 +40,7 @@ from skyledger.protocol.software import (
     ReuseQuery,
     SoftwareUse,
 )
-from skyledger.specs.reuse import STAGE_NAMES, RerunRule, ReuseSpec, StageName
+from skyledger.specs.reuse import RerunRule, ReuseSpec, StageName
 from skyledger.system.concurrency import gather_results, process_items
 
 MAX_EXAMINED_JOBS = 16_000_000  # A larger plan is sampled by shard.
@@ -180,7 +180,7 @@ class _Estimator:
                 plan.pipeline, origin, stage
             )
             for origin in self._reuse.origins
-            for stage in STAGE_NAMES
+            for stage in plan.pipeline.stages
         }
         self._exclusions: defaultdict[int, BitMap] = defaultdict(BitMap)
         for record in request.succession.exclusions:
@@ -191,15 +191,14 @@ class _Estimator:
     def estimate_stages(self, shard_stride: int) -> dict[StageName, StageEstimate]:
         for table in (self._outcomes, self.mixed_manifests, self._first_obstacles, self._conditions):
             table.clear()
-        graph, counts = self._plan.graph, np.zeros((len(STAGE_NAMES), len(_Outcome)))
+        graph, counts = self._plan.graph, np.zeros((len(self._plan.graph.stages), len(_Outcome)))
         for shard in range(0, graph.shard_count, shard_stride):
             for block in (shard, *graph.inputs[shard]):
                 block_counts = np.bincount(self._classify_block(block), minlength=len(_Outcome))
-                counts[int(block == shard)] += block_counts / max(1, len(graph.readers[block]))
-        totals = (graph.image_job_count, graph.patch_job_count)
+                counts[graph.get_stage(block).index] += block_counts / max(1, len(graph.readers[block]))
         return {
-            stage: self._summarize_stage(stage, counts[index], totals[index])
-            for index, stage in enumerate(STAGE_NAMES)
+            stage: self._summarize_stage(stage, counts[index], job_count)
+            for index, (stage, job_count) in enumerate(graph.stage_job_counts.items())
         }
 
     def _summarize_stage(self, stage: StageName, sample: IntArray, job_count: int) -> StageEstimate:
@@ -228,7 +227,7 @@ class _Estimator:
         outcomes = np.full(graph.job_counts[block], _Outcome.NEW, np.int8)
         for (ancestor, matcher), source in zip(self._sources, self._reuse.sources, strict=True):
             for source_block, pairs in matcher.pair_jobs(block, np.flatnonzero(outcomes)).items():
-                if stage == "patch":
+                if graph.inputs[block]:
                     found = self._classify_inputs(ancestor, matcher, block, source_block, pairs)
                 else:
                     is_unchanged = matcher.find_unchanged_images(block)[pairs.jobs]
@@ -247,9 +246,9 @@ class _Estimator:
     ) -> IntArray:
         if record.seal is None:
             return np.full(len(pairs.jobs), _Outcome.UNACCEPTED, np.int8)
-        stage, rows = self._plan.graph.get_stage_name(block), self.row_origins.get(record.seal.manifest)
+        has_readers, rows = self._plan.graph.readers[block], self.row_origins.get(record.seal.manifest)
         origins = rows.origins if rows else self._list_block_origins(ancestor, record)
-        has_files = self._owners[block] in (record.holders if stage == "patch" else [record.owner])
+        has_files = self._owners[block] in ([record.owner] if has_readers else record.holders)
         by_origin = np.array(
             [self._classify_origin(origin, block, pairs, rules, has_files=has_files) for origin in origins]
         )

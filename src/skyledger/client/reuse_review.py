@@ -7,7 +7,6 @@ from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.specs.pipeline import UNOBSERVED_ENVIRONMENT, PipelineSpec
 from skyledger.specs.reuse import (
-    STAGE_NAMES,
     Origin,
     ReuseSource,
     ReuseSpec,
@@ -20,7 +19,7 @@ from skyledger.system.errors import InputError
 def check_reuse_declared(ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec) -> None:
     """Raise `InputError` if only the operator can tell whether a stage's earlier results are valid."""
     problems = []
-    for stage in STAGE_NAMES:
+    for stage in pipeline.stages:
         if origins := list(_list_undecided_origins(ancestry, reuse, pipeline, stage)):
             versions = sorted({origin.pipeline.version for origin in origins})
             cause = f"version = {json.dumps(pipeline.version)} is its only known change"
@@ -58,13 +57,14 @@ def _list_undecided_origins(
     ancestry: Ancestry, reuse: ReuseSpec, pipeline: PipelineSpec, stage: StageName
 ) -> Iterator[Origin]:
     for ancestor, source in zip(ancestry.sources, reuse.sources, strict=True):
-        # If all the source's images run again, its patch jobs of another version just run too.
-        has_images = any(
-            (origin.campaign, origin.pipeline.version, "image") not in ancestry.changed_files
-            or "image" in origin.waived_stages
-            for origin in _list_candidates(ancestor, source, reuse, pipeline, "image")
+        # If the source's whole first stage runs again, its later jobs of another version just run too.
+        first = pipeline.stage_table[0].name
+        has_inputs = any(
+            (origin.campaign, origin.pipeline.version, first) not in ancestry.changed_files
+            or first in origin.waived_stages
+            for origin in _list_candidates(ancestor, source, reuse, pipeline, first)
         )
-        for origin in _list_candidates(ancestor, source, reuse, pipeline, stage) if has_images else ():
+        for origin in _list_candidates(ancestor, source, reuse, pipeline, stage) if has_inputs else ():
             version = origin.pipeline.version
             is_decided = version in (pipeline.version, *reuse.reuse_versions.get(stage, ()))
             if not (is_decided or (origin.campaign, version, stage) in ancestry.changed_files):

@@ -105,7 +105,7 @@ class Ancestry:
 
         def choose_owner(block: int, default: str) -> str:
             sites = [site for record in earlier[block] for site in record.holders]
-            if not graph.is_patch_block(block):  # Another holder rarely has an image block's packs.
+            if graph.readers[block]:  # Another holder rarely has the packs that other blocks read.
                 sites = [record.owner for record in earlier[block] if record.seal]
             elif earlier[block]:
                 sites.append(earlier[block][0].owner)

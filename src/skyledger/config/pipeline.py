@@ -34,7 +34,7 @@ from skyledger.specs.pipeline import (
     PipelineSpec,
     StageSpec,
 )
-from skyledger.specs.reuse import STAGE_NAMES, StageName
+from skyledger.specs.reuse import StageName
 
 Environment = Annotated[str, Meta(min_length=1, max_length=1024)]
 EnvironmentDigest = Annotated[
@@ -164,8 +164,10 @@ class PipelineConfig(Section, frozen=True):
         self._validate_placeholders("patch", self.patch, PATCH_PLACEHOLDERS)
 
     def get_reuse_versions(self) -> dict[StageName, tuple[str, ...]]:
-        stages = zip(STAGE_NAMES, (self.image, self.patch), strict=True)
-        return {name: stage.reuse_versions for name, stage in stages if stage and stage.reuse_versions}
+        stages = {"image": self.image, "patch": self.patch}
+        return {
+            name: stage.reuse_versions for name, stage in stages.items() if stage and stage.reuse_versions
+        }
 
     def _validate_placeholders(self, key: str, stage: StageConfig, job_placeholders: tuple[str, ...]) -> None:
         _validate_external_inputs(

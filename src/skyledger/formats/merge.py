@@ -40,7 +40,7 @@ class MergedRows:
     offsets: dict[str, NDArray[np.int64]]  # In the pack, by output name.
     dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty for an image block.
     usage: Records
-    table_leaves: dict[str, Records]  # For each of the patch stage's `tables`.
+    table_leaves: dict[str, Records]  # For each of the stage's `tables`.
     external_inputs: list[dict[str, ExternalFile]]  # Empty if no job has any.
     table_summaries: dict[str, list[TableSummary | None]]  # By table. Empty for an image block.
 
@@ -49,14 +49,14 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
     inputs_digest = hash_manifests(request.inputs)
     if any(completion.inputs_digest != inputs_digest for completion in completions):
         raise ValueError(f"a completion's inputs_digest is not that of the inputs of block {request.block}")
-    kinds = get_output_kinds(request.pipeline, request.is_patch_block)
+    kinds = get_output_kinds(request.pipeline, request.stage)
     sources = [decode_rows(completion.rows) for completion in completions]
     job_arrays = [BitMap.deserialize(completion.jobs).to_array() for completion in completions]
     winners = _select_winners(np.frombuffer(b"".join(job_arrays), np.uint32), request)
     job_counts = [len(jobs) for jobs in job_arrays]
     source_index = np.repeat(np.arange(len(sources), dtype=np.int32), job_counts)[winners]
 
-    dtype = get_record_dtype(len(kinds), request.is_patch_block)
+    dtype = get_record_dtype(len(kinds), request.stage.dimension)
     # Reused jobs get placeholders, which `reused_rows` replaces.
     record_buffers = [
         rows.records or bytes(job_count * dtype.itemsize)
@@ -85,7 +85,7 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         if source_index[job] == index
     }
     dropped_row_counts = np.empty(0, np.int64)
-    if request.is_patch_block:
+    if request.stage.has_catalog:
         counts = [
             rows.dropped_row_counts or [UNKNOWN_COUNT] * job_count
             for rows, job_count in zip(sources, job_counts, strict=True)
@@ -98,7 +98,7 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
     ]
     usage = np.frombuffer(b"".join(usages), USAGE_DTYPE).take(winners)
     table_leaves = {}
-    if request.is_patch_block and (tables := request.pipeline.patch.tables):
+    if tables := request.pipeline.stages[request.stage.name].tables:
         parts = [
             rows.table_leaves or bytes(job_count * len(tables) * TABLE_LEAF_DTYPE.itemsize)
             for rows, job_count in zip(sources, job_counts, strict=True)
@@ -114,13 +114,13 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         ]
         external_inputs = [files[index] for index in winners.tolist()]
     table_summaries = {}
-    if request.is_patch_block:
+    if request.stage.has_catalog:
         summaries = [
             item
             for rows, job_count in zip(sources, job_counts, strict=True)
             for item in rows.table_summaries or [()] * job_count
         ]
-        for index, name in enumerate((CATALOG_OUTPUT, *request.pipeline.patch.tables)):
+        for index, name in enumerate((CATALOG_OUTPUT, *tables)):
             table_summaries[name] = [
                 summaries[winner][index] if summaries[winner] and job not in exclusions else None
                 for job, winner in enumerate(winners.tolist())

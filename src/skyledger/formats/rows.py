@@ -25,6 +25,7 @@ from skyledger.formats.rows_header import (
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.system.disk import Buffer
 from skyledger.system.text import truncate_text
 
@@ -45,6 +46,12 @@ class PatchProvenance:
     dropped_row_count: ArrayLike = 0  # `Leaf.dropped_row_count`
     table_leaves: NDArray[np.int64] | None = None  # See `Rows.table_leaves`.
     table_summaries: NDArray[np.object_] | None = None  # See `Rows.table_summaries`.
+
+
+PROVENANCE_TYPES: dict[Dimension, type[ImageProvenance | PatchProvenance]] = {
+    Dimension.DETECTOR: ImageProvenance,
+    Dimension.PATCH: PatchProvenance,
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,16 +79,16 @@ def build_completion(
     slot_seconds: float,
     worker: str,
     pipeline: PipelineSpec,
+    stage: Stage,
     ring_position: int | None = None,
     environment_digest: str = "",
 ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
     """Return the completion and the packs to store before reporting it. Empty packs are omitted."""
-    is_patch_block = isinstance(outcomes.provenance, PatchProvenance)
-    kinds = get_output_kinds(pipeline, is_patch_block)
+    kinds = get_output_kinds(pipeline, stage)
     jobs = np.asarray(outcomes.jobs, np.uint32)
     encoded_jobs = encode_completion_jobs(jobs)
 
-    records = np.empty(len(jobs), get_record_dtype(len(kinds), is_patch_block))
+    records = np.empty(len(jobs), get_record_dtype(len(kinds), stage.dimension))
     string_ids = _fill_provenance(records, outcomes)
     order, selection = jobs.argsort(kind="stable"), None
     if outcomes.exclusions or (jobs[1:] < jobs[:-1]).any():

@@ -17,6 +17,7 @@ from pyroaring import BitMap
 from skyledger.protocol.files import NO_BLOCK, ExternalFile, FileKind, Message
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.specs.stored import AddedIn
 
 ROWS_MAGIC = b"SLR\x05"  # The last byte is the format version.
@@ -30,7 +31,7 @@ Records = NDArray[np.void]
 USAGE_DTYPE = np.dtype([("duration_s", "<f4"), ("peak_memory_mib", "<i4")])  # 0 means not measured.
 TABLE_LEAF_DTYPE = np.dtype([("row_count", "<i8"), ("schema_id", "<i8")])
 
-_IMAGE_FIELDS = (("exposure_id", "<i8"), ("detector", "<i2"))
+_DETECTOR_FIELDS = (("exposure_id", "<i8"), ("detector", "<i2"))
 _PATCH_FIELDS = (
     ("patch", "<i8"),
     ("input_count", "<u4"),
@@ -38,6 +39,7 @@ _PATCH_FIELDS = (
     ("catalog_row_count", "<u4"),
     ("catalog_schema_id", "<i8"),
 )
+_DIMENSION_FIELDS = {Dimension.DETECTOR: _DETECTOR_FIELDS, Dimension.PATCH: _PATCH_FIELDS}
 
 
 class PositionFault(enum.IntEnum):
@@ -93,25 +95,24 @@ _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
 
 
 @functools.cache
-def get_record_dtype(output_count: int, is_patch_block: bool) -> np.dtype[np.void]:
+def get_record_dtype(output_count: int, dimension: Dimension) -> np.dtype[np.void]:
     return np.dtype(
         [
             ("sha256", f"V{DIGEST_BYTES}", (output_count,)),
             ("size", "<u4", (output_count,)),
             ("finished_at", "<f8"),
-            *(_PATCH_FIELDS if is_patch_block else _IMAGE_FIELDS),
+            *_DIMENSION_FIELDS[dimension],
             ("attempt", "<u2"),
         ]
     )
 
 
-def get_output_kinds(pipeline: PipelineSpec, is_patch_block: bool) -> dict[str, FileKind]:
+def get_output_kinds(pipeline: PipelineSpec, stage: Stage) -> dict[str, FileKind]:
     """Return the kind of pack that holds each output of the stage, in the stage's order."""
-    if is_patch_block:
-        stage, selected_names, kind = pipeline.patch, pipeline.patch.publish, FileKind.PUBLISHED
-    else:
-        stage, selected_names, kind = pipeline.image, pipeline.patch.inputs, FileKind.INPUT
-    return {name: kind if name in selected_names else FileKind.INTERMEDIATE for name in stage.outputs}
+    spec = pipeline.stages[stage.name]
+    kinds = dict.fromkeys(spec.outputs, FileKind.INTERMEDIATE)
+    kinds |= dict.fromkeys(pipeline.list_read_outputs(stage), FileKind.INPUT)
+    return kinds | dict.fromkeys(spec.publish, FileKind.PUBLISHED)
 
 
 def encode_rows(rows: Rows) -> memoryview:
@@ -128,7 +129,7 @@ def decode_rows(data: memoryview) -> Rows:
 
 
 def validate_completion(
-    completion: Completion, job_count: int, pipeline: PipelineSpec, is_patch_block: bool
+    completion: Completion, job_count: int, pipeline: PipelineSpec, stage: Stage
 ) -> BitMap:
     """Return the jobs of `completion`, or raise `ValueError` if it could not be sealed into a manifest.
 
@@ -143,8 +144,8 @@ def validate_completion(
             raise ValueError("excluded_jobs names a job that is not in the completion")
         return jobs
     rows = decode_rows(completion.rows)
-    kinds = get_output_kinds(pipeline, is_patch_block)
-    dtype = get_record_dtype(len(kinds), is_patch_block)
+    kinds = get_output_kinds(pipeline, stage)
+    dtype = get_record_dtype(len(kinds), stage.dimension)
     if len(rows.records) != len(jobs) * dtype.itemsize:
         raise ValueError(f"records have {len(rows.records)} bytes; expected {len(jobs)} x {dtype.itemsize}")
     if not all(0 <= job < job_count and job in jobs for job in rows.exclusions):
@@ -155,17 +156,19 @@ def validate_completion(
         raise ValueError(f"dropped_row_counts has {len(rows.dropped_row_counts)} items; expected {len(jobs)}")
     if len(rows.usage) not in (0, len(jobs) * USAGE_DTYPE.itemsize):
         raise ValueError(f"usage has {len(rows.usage)} bytes; expected {len(jobs)} x {USAGE_DTYPE.itemsize}")
-    table_leaf_bytes = len(jobs) * len(pipeline.patch.tables) * is_patch_block * TABLE_LEAF_DTYPE.itemsize
+    table_count = len(pipeline.stages[stage.name].tables)
+    table_leaf_bytes = len(jobs) * table_count * TABLE_LEAF_DTYPE.itemsize
     if len(rows.table_leaves) not in (0, table_leaf_bytes):
         raise ValueError(f"table_leaves has {len(rows.table_leaves)} bytes; expected {table_leaf_bytes}")
-    summary_counts = set(map(len, rows.table_summaries)) - {0, 1 + len(pipeline.patch.tables)}
-    if summary_counts or len(rows.table_summaries) not in (0, len(jobs) * is_patch_block):
+    summary_counts = set(map(len, rows.table_summaries)) - {0, 1 + table_count}
+    if summary_counts or len(rows.table_summaries) not in (0, len(jobs) * stage.has_catalog):
         raise ValueError("table_summaries does not have one item for each patch job and table")
     if len(rows.external_inputs) not in (0, len(jobs)):
         raise ValueError(f"external_inputs has {len(rows.external_inputs)} items; expected {len(jobs)}")
     records = np.frombuffer(rows.records, dtype)
     if rows.string_ids and (
-        is_patch_block or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)
+        "exposure_id" not in stage.dimension.key_columns
+        or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)
     ):
         raise ValueError(f"records do not index the {len(rows.string_ids)} string_ids")
 

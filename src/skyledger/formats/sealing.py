@@ -24,6 +24,7 @@ from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.storage import SealRequest
 from skyledger.protocol.work import Completion
+from skyledger.specs.stages import Dimension
 
 # Reading one job's row decodes its whole row group (journal/trace.md).
 ROW_GROUP_JOBS = 16_384
@@ -36,13 +37,13 @@ def build_manifest(
 ) -> tuple[Seal, bytes]:
     """Seal validated `completions`, given in commit order. Raises `ValueError` if a job has no outcome."""
     merged = merge_completions(request, completions)
-    kinds = get_output_kinds(request.pipeline, request.is_patch_block)
+    kinds = get_output_kinds(request.pipeline, request.stage)
     is_excluded = np.zeros(request.job_count, np.bool_)
     is_excluded[list(merged.exclusions)] = True
     columns = {
         **(
             _build_patch_columns(merged, is_excluded)
-            if request.is_patch_block
+            if request.stage.dimension is Dimension.PATCH
             else _build_image_columns(merged)
         ),
         **_build_outcome_columns(request, merged, is_excluded),
@@ -85,10 +86,12 @@ def build_manifest(
         published_bytes=sum(pack.size for pack in packs if pack.kind == FileKind.PUBLISHED),
         output_row_count=(request.job_count - len(merged.exclusions)) * len(kinds),
         catalog_row_count=(
-            int(convert_to_numpy(table["catalog_row_count"], np.int64).sum()) if request.is_patch_block else 0
+            int(convert_to_numpy(table["catalog_row_count"], np.int64).sum())
+            if request.stage.has_catalog
+            else 0
         ),
         excluded_job_count=len(merged.exclusions),
-        dropped_rows=_summarize_dropped_rows(table) if request.is_patch_block else DroppedRows(0, 0, True),
+        dropped_rows=_summarize_dropped_rows(table) if request.stage.has_catalog else DroppedRows(0, 0, True),
         operator_exclusions=serialize_jobs(select_operator_exclusions(merged.exclusions, requests)),
         version_counts=count_versions(table),
         reused_blocks=tuple(sorted({origin[:2] for origin in origins.values()})),

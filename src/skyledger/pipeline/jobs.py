@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any, ClassVar, TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -48,7 +48,6 @@ class ImageJob:
 class ImageBatch:
     """The fields of many `ImageJob`s, as columns."""
 
-    stage_name: ClassVar[str] = "image"
     exposure_id: NDArray[Any]  # int64 or str.
     detector: NDArray[np.int16]
     band: NDArray[np.str_]
@@ -62,6 +61,7 @@ class ImageBatch:
     row: RowColumn | NDArray[np.object_] | None = None
     detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
     external_input_specs: Mapping[str, ExternalInputSpec] = field(default_factory=dict)
+    stage_name: str = "image"
 
     def __len__(self) -> int:
         return len(self.detector)
@@ -123,7 +123,6 @@ class PatchJob:
 class PatchBatch:
     """The fields of many `PatchJob`s, as columns."""
 
-    stage_name: ClassVar[str] = "patch"
     patch: NDArray[np.int64]
     ra: NDArray[np.float64]
     dec: NDArray[np.float64]
@@ -135,6 +134,7 @@ class PatchBatch:
     external_input_specs: Mapping[str, ExternalInputSpec] = field(default_factory=dict)
     # For the worker: every input lies within this distance of its patch's centre.
     input_radius_deg: float = 180.0
+    stage_name: str = "patch"
 
     @property
     def corners(self) -> NDArray[np.float64]:

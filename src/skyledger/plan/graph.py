@@ -91,9 +91,6 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
         """Return the ascending image blocks that all of `readers` read."""
         return [block for block in self.inputs[readers[0]] if set(readers).issubset(self.readers[block])]
 
-    def is_patch_block(self, block: int) -> bool:
-        return block < len(self.shard_centers)
-
     def is_shard(self, block: int) -> bool:
         return block < len(self.shard_centers)
 

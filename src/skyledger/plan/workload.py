@@ -65,7 +65,7 @@ def predict_workload(
 
 
 def estimate_manifest_bytes(graph: BlockGraph, pipeline: PipelineSpec, block: int) -> int:
-    stage = pipeline.patch if graph.is_patch_block(block) else pipeline.image
+    stage = pipeline.stages[graph.get_stage_name(block)]
     return MANIFEST_BYTES + MANIFEST_BYTES_PER_OUTPUT * len(stage.outputs) * graph.job_counts[block]
 
 

@@ -123,8 +123,8 @@ class ShardAudit(Message, frozen=True):
     plan_digest: bytes
     shard: int
     blocks: dict[int, ExpectedBlock]  # The shard's patch block and its inputs.
-    # For the image stage and the patch stage: each valid `reused_from` and `pipeline_version`.
-    pipeline_versions: list[list[tuple[str | None, str]]]
+    # By stage: each valid `reused_from` and `pipeline_version`.
+    pipeline_versions: dict[str, list[tuple[str | None, str]]]
     collection_settings: bytes  # `CollectionSettings`, as JSON.
     schemas: dict[str, bytes]  # The contents of each table's _common_metadata.
 

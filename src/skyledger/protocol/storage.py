@@ -11,6 +11,7 @@ from skyledger.protocol.files import FileKind, FileRef, Message
 from skyledger.protocol.site_storage import GenerationChange
 from skyledger.protocol.work import Completion
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Stage
 
 BlockKey = tuple[str, int]  # Campaign and block.
 
@@ -61,7 +62,7 @@ class SealRequest(Message, frozen=True):
     block: int
     epoch: int
     site: str
-    is_patch_block: bool
+    stage: Stage
     job_count: int
     plan_digest: bytes
     pipeline: PipelineSpec

@@ -33,7 +33,7 @@ def validate_outcome(outcome: Completion | Failure, spec: CampaignSpec) -> None:
         check_block(graph, block)
         _check_seconds(outcome.slot_seconds)
         if isinstance(outcome, Completion):
-            validate_completion(outcome, graph.job_counts[block], spec.pipeline, graph.is_patch_block(block))
+            validate_completion(outcome, graph.job_counts[block], spec.pipeline, graph.get_stage(block))
             _check_candidate_schema(outcome)
         elif len(decode_jobs(graph, block, outcome.jobs)) != len(outcome.job_labels):
             raise ValueError(f"job_labels has {len(outcome.job_labels)} items; expected one for each job")

@@ -9,6 +9,7 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import Release
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
+from skyledger.specs.stages import Dimension
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import run_pipelined
 from skyledger.system.errors import SkyledgerError
@@ -44,7 +45,7 @@ def list_root_checksums(records: CampaignRecords, documents: Mapping[str, FileRe
     """Return the digests of the campaign's plan, its accepted manifests and `documents`, by path."""
     files = {layout.PLAN_PATH: records.spec.plan, **documents}
     for block, seal, _ in list_accepted_blocks(records):
-        files[layout.format_manifest_path(block, records.spec.graph.is_patch_block(block))] = seal.manifest
+        files[layout.format_manifest_path(block, records.spec.graph.get_stage(block))] = seal.manifest
     return {path: file.digest for path, file in files.items()}
 
 
@@ -57,9 +58,8 @@ def hash_release(records: CampaignRecords, documents: Mapping[str, FileRef], ver
 def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary:
     """Return the release's counts as the plan and the ledger give them."""
     release, results = get_release(records), ResultTotals()
-    job_counts = [0, 0]  # By `is_patch_block`.
-    for block, seal, _ in list_accepted_blocks(records):
-        job_counts[plan.graph.is_patch_block(block)] += plan.graph.job_counts[block]
+    seals = {block: seal for block, seal, _ in list_accepted_blocks(records)}
+    for block, seal in seals.items():
         results.add_seal(seal, plan.graph.get_stage(block))
     return layout.ReleaseSummary(
         format=layout.choose_format(release.version, release.documents),
@@ -67,8 +67,8 @@ def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary
         root_digest=release.root_digest.hex(),
         plan_digest=records.spec.plan.digest.hex(),
         exposure_count=plan.exposure_count,
-        image_job_count=job_counts[False],
-        patch_job_count=job_counts[True],
+        image_job_count=plan.graph.count_jobs(seals, Dimension.DETECTOR),
+        patch_job_count=plan.graph.count_jobs(seals, Dimension.PATCH),
         excluded_job_count=results.excluded_job_count,
         output_row_count=results.output_row_count,
         catalog_row_count=results.catalog_row_count,

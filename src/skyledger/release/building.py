@@ -151,7 +151,7 @@ async def _build_catalog_documents(
     stores: StoreClient, request: BuildRequest, collection_name: str
 ) -> dict[str, bytes]:
     """Return the documents under index/. Everything that needs the rows derives from them later."""
-    stage = request.records.spec.pipeline.patch
+    stage = request.records.spec.pipeline.catalog_stage
     tables = list_table_names(stage)
     blocks = list_accepted_blocks(request.records) if tables else []
     plan, indexes = await gather_pair(

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from skyledger.client.operator import OperatorClient
 from skyledger.formats.manifest import Manifest
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
 from skyledger.release.accepted import BATCH_BYTES, read_manifests
@@ -39,7 +40,7 @@ def get_block_bytes(accepted: AcceptedBlock) -> int:
 @dataclass(frozen=True)
 class Exporter:
     collection: Collection
-    shard_count: int
+    graph: BlockGraph
     exclusion_encoder: ExclusionEncoder
     staging: StagingDirectory
     open_client: ClientOpener | None
@@ -73,13 +74,13 @@ class Exporter:
 
         def write_manifests(manifests: list[bytes]) -> None:
             for (block, seal, holders), contents in zip(blocks, manifests, strict=True):
-                is_patch_block = block < self.shard_count
-                path = layout.format_manifest_path(block, is_patch_block)
+                stage = self.graph.get_stage(block)
+                path = layout.format_manifest_path(block, stage)
                 self.staging.write_file(path, contents)
                 checksums[path] = seal.manifest.digest
                 if seal.excluded_job_count:
-                    exclusions.append(self.exclusion_encoder.encode_lines(Manifest(contents), is_patch_block))
-                if is_patch_block:
+                    exclusions.append(self.exclusion_encoder.encode_lines(Manifest(contents), stage))
+                if stage.has_catalog:
                     outputs = layout.list_published_outputs(Manifest(contents), self.collection.settings)
                     outputs_by_holders.setdefault(holders, []).extend(outputs)
                     checksums.update((self._locate_output(output)[0], output.digest) for output in outputs)

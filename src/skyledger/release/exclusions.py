@@ -14,6 +14,7 @@ from skyledger.plan.camera import Camera
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.release.operations import Operations
 from skyledger.specs.policy import POLICY_REASON_PREFIX
+from skyledger.specs.stages import Stage
 
 
 def name_detector(row: dict[str, Any], labels: Mapping[int, int | str]) -> None:
@@ -33,8 +34,8 @@ class ExclusionEncoder:
                 for block, jobs in entry.jobs:
                     self._requests.setdefault(block, []).append((BitMap.deserialize(jobs), entry.reason))
 
-    def encode_lines(self, manifest: Manifest, is_patch_block: bool) -> bytes:
-        keys = ["patch"] if is_patch_block else ["exposure_id", "detector"]
+    def encode_lines(self, manifest: Manifest, stage: Stage) -> bytes:
+        keys = stage.dimension.key_columns
         table = manifest.read_columns([*keys, "exclusion_reason"]).rename_columns([*keys, "reason"])
         rows, requests = table.drop_null().to_pylist(), self._requests.get(manifest.header.block, [])
         jobs = np.flatnonzero(~get_null_mask(table["reason"])).tolist()

@@ -79,9 +79,7 @@ async def export_release(
             return summary
         with contextlib.closing(StagingDirectory(output_directory.resolve())) as staging:
             staging.copy_permissions()
-            exporter = Exporter(
-                collection, plan.graph.shard_count, encoder, staging, open_client, stale_sites
-            )
+            exporter = Exporter(collection, plan.graph, encoder, staging, open_client, stale_sites)
             await _write_files(
                 exporter,
                 client.stores,
@@ -129,9 +127,9 @@ async def _write_files(
     cost = sum(map(get_block_bytes, blocks)) + leaf_cost
     process_count = min(count_cores(), MAX_PROCESS_COUNT, cost // MIN_COST_PER_PROCESS)
 
-    async def copy_stage(*, is_patch_stage: bool) -> list[BatchLines]:
-        stage = [accepted for accepted in blocks if (accepted.block < exporter.shard_count) == is_patch_stage]
-        stage_cost = max(sum(map(get_block_bytes, stage)), leaf_cost if is_patch_stage else 0)
+    async def copy_stages(*, has_catalog: bool) -> list[BatchLines]:
+        stage = [accepted for accepted in blocks if exporter.graph.is_shard(accepted.block) == has_catalog]
+        stage_cost = max(sum(map(get_block_bytes, stage)), leaf_cost if has_catalog else 0)
         share_count = min(process_count, MAX_COPYING_PROCESSES, stage_cost // MIN_BYTES_PER_SHARE)
         if share_count < 2 or not exporter.open_client:
             return await exporter.copy_blocks(stores, stage)
@@ -141,7 +139,7 @@ async def _write_files(
         return list(chain(*await gather_results(calls)))
 
     async def write_collection() -> tuple[list[BatchLines], dict[str, bytes]]:
-        lines = await copy_stage(is_patch_stage=True)
+        lines = await copy_stages(has_catalog=True)
         tasks = await asyncio.to_thread(list_derivation_tasks, collection, process_count or 1)
         results = await gather_results(pool.run_task(Exporter.derive_files, task) for task in tasks)
         return lines, await asyncio.to_thread(
@@ -149,8 +147,8 @@ async def _write_files(
         )
 
     with contextlib.closing(ProcessPool(exporter, process_count)) as pool:
-        (patch_lines, checksums), image_lines = await gather_pair(
-            write_collection(), copy_stage(is_patch_stage=False)
+        (catalog_lines, checksums), other_lines = await gather_pair(
+            write_collection(), copy_stages(has_catalog=False)
         )
     for batch in split_batches(record_files, READ_BATCH_BYTES, lambda file: file.size):
         for file, contents in zip(
@@ -159,7 +157,7 @@ async def _write_files(
             checksums[path := format_record_path(file.digest.hex())] = file.digest
             await asyncio.to_thread(exporter.staging.write_file, path, contents)
     await asyncio.to_thread(
-        _write_documents, exporter.staging, documents, patch_lines + image_lines, checksums
+        _write_documents, exporter.staging, documents, catalog_lines + other_lines, checksums
     )
 
 

@@ -14,6 +14,7 @@ from skyledger.protocol.release import SkyCone
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.release import hats
 from skyledger.release.collection.model import INDEX_PREFIX, CollectionSettings
+from skyledger.specs.stages import Stage
 
 VERSION = 5
 FORMATS = {version: f"skyledger.release.v{version}" for version in range(1, VERSION + 1)}
@@ -28,6 +29,7 @@ ROW_ACCOUNTS_PATH = f"{INDEX_PREFIX}row_accounts.json"  # From version 5. A cand
 SOFTWARE_PATH = "software.json"  # From version 5.
 EXCLUSIONS_PATH = "exclusions.jsonl"
 SUMMARIZED_PATHS = (ROW_ACCOUNTS_PATH, CANDIDATE_PATH)
+_PROVENANCE_DIRECTORIES = {"image": "images", "patch": "patches"}  # Other stages use their name.
 REQUIRED_PATHS = (PLAN_PATH, OWNERSHIP_PATH, OPERATIONS_PATH)
 
 
@@ -169,8 +171,8 @@ def compute_root_digest(checksums: Mapping[str, bytes], release_format: str) -> 
     return hashlib.sha256(f"{release_format}\n".encode() + lines).digest()
 
 
-def format_manifest_path(block: int, is_patch_block: bool) -> str:
-    return f"provenance/{'patches' if is_patch_block else 'images'}/block-{block:07}.parquet"
+def format_manifest_path(block: int, stage: Stage) -> str:
+    return f"provenance/{_PROVENANCE_DIRECTORIES.get(stage.name, stage.name)}/block-{block:07}.parquet"
 
 
 def list_published_outputs(manifest: Manifest, settings: CollectionSettings) -> list[PublishedOutput]:

@@ -48,7 +48,7 @@ class DirectorySource:
         self._collection = collection
 
     async def read_manifest(self, block: int) -> Buffer:
-        path = layout.format_manifest_path(block, self._graph.is_patch_block(block))
+        path = layout.format_manifest_path(block, self._graph.get_stage(block))
         return (self._directory / path).read_bytes()
 
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:

@@ -203,7 +203,7 @@ def _hash_exclusions(
 ) -> bytes:
     exclusions_hash = hashlib.sha256()
     for block in sorted(auditor.total.blocks_with_exclusions):
-        is_patch_block = graph.is_patch_block(block)
-        manifest = Manifest((directory / layout.format_manifest_path(block, is_patch_block)).read_bytes())
-        exclusions_hash.update(encoder.encode_lines(manifest, is_patch_block))
+        stage = graph.get_stage(block)
+        manifest = Manifest((directory / layout.format_manifest_path(block, stage)).read_bytes())
+        exclusions_hash.update(encoder.encode_lines(manifest, stage))
     return exclusions_hash.digest()

@@ -96,7 +96,7 @@ async def verify_stored_release(
         request = AuditRequest(audit, spec.plan, [blocks[block] for block in audit.blocks])
         return StoreTask(request, blocks[shard], _estimate_cost(request.blocks))
 
-    progress.shard_count = sum(map(plan.graph.is_patch_block, blocks))
+    progress.shard_count = sum(map(plan.graph.is_shard, blocks))
     try:
         check_root_digest(checksums, summary, root_digest)
         auditor = ReleaseAuditor(summary, plan, checksums, documents)

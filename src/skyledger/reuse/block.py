@@ -27,6 +27,7 @@ from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.work import Completion
 from skyledger.reuse import rows
 from skyledger.reuse.packs import PackAdopter, ensure_replicas
+from skyledger.specs.stages import Dimension
 from skyledger.store.client import StoreClient
 
 LEADER_TIMEOUT_S = 10.0
@@ -77,7 +78,7 @@ class BlockMatcher:
         async with aclosing(self._iterate_results(source, matcher, jobs)) as results:
             async for index, block, source_rows, pairs in results:
                 pairs = rows.select_confirmed_pairs(source_rows, pairs, self._request)
-                if len(pairs.jobs) and matcher.expander.plan.graph.is_patch_block(self._request.block):
+                if len(pairs.jobs) and matcher.expander.plan.graph.get_stage(self._request.block).sources:
                     pairs = await self._compare_inputs(matcher, index, source_rows, pairs)
                 yield block, source_rows, pairs
 
@@ -108,7 +109,7 @@ class BlockMatcher:
 
     def _pair_jobs(self, matcher: PlanMatcher, candidates: BitMap) -> dict[int, JobPairs]:
         block, jobs = self._request.block, np.array(candidates.to_array(), np.int64)
-        if not matcher.expander.plan.graph.is_patch_block(block):
+        if matcher.expander.plan.graph.get_dimension(block) is Dimension.DETECTOR:
             jobs = jobs[matcher.find_unchanged_images(block)[jobs]]
         return matcher.pair_jobs(block, jobs)
 
@@ -116,7 +117,7 @@ class BlockMatcher:
         self, matcher: PlanMatcher, source_shard: int, source: SourceRows, pairs: JobPairs
     ) -> JobPairs:
         """Return the patch jobs whose current inputs are those that they read."""
-        request, names = self._request, matcher.expander.plan.pipeline.patch.inputs
+        request, names = self._request, matcher.expander.plan.pipeline.catalog_stage.inputs
         tables = {file.block: await self._read_digests(file, names, ()) for file in request.inputs}
         blocks = await self._read_blocks(source.campaign, matcher.other.plan.graph.inputs[source_shard])
         try:

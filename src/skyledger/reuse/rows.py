@@ -80,7 +80,8 @@ def fingerprint_current_inputs(matcher: PlanMatcher, shard: int, tables: DigestT
     inputs = matcher.expander.expand_shard(shard)
     is_excluded = _find_excluded_images(inputs, tables)
     digests = {
-        name: np.empty(len(inputs.job), DIGEST_DTYPE) for name in matcher.expander.plan.pipeline.patch.inputs
+        name: np.empty(len(inputs.job), DIGEST_DTYPE)
+        for name in matcher.expander.plan.pipeline.catalog_stage.inputs
     }
     for block, table in tables.items():
         rows = np.flatnonzero(inputs.block == block)

@@ -9,7 +9,6 @@ from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
 from skyledger.specs.stored import AddedIn, StoredMap
 
 StageName = str
-STAGE_NAMES = ("image", "patch")
 
 # A fingerprint has every field of `PipelineSpec` and `StageSpec` but these, so a new field forbids reuse
 # until it is listed here.
@@ -26,7 +25,8 @@ _IGNORED_FIELDS = frozenset(
         "variables",
         "observe",
         "submitted_files",
-        *STAGE_NAMES,
+        "image",
+        "patch",
         *_LIMIT_FIELDS,
         *_DIGEST_FIELDS,
     )
@@ -129,8 +129,8 @@ class ReuseSpec(StoredMap, frozen=True):
 def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> list[str]:
     earlier, differences = origin.pipeline, []
     # Version 1 lost or changed the rows of some catalogs that a correct pipeline returned (CHANGELOG.md).
-    has_version_1_leaves = stage == "patch" and "catalog" in earlier.patch.outputs and not _is_split(earlier)
-    if has_version_1_leaves and stage not in origin.waived_stages:
+    has_leaves = earlier.get_stage(stage).has_catalog and "catalog" in earlier.stages[stage].outputs
+    if has_leaves and not _is_split(earlier) and stage not in origin.waived_stages:
         differences.append("catalog encoding")
     if pipeline.code_digest and pipeline.code_digest == earlier.code_digest and not _is_split(earlier):
         return differences
@@ -167,9 +167,9 @@ def _encode_settings(pipeline: PipelineSpec, stage: StageName, keeps_order: bool
     """Encoding distinguishes 1 from 1.0 and true, and makes NaN equal to itself."""
     spec, parameters = pipeline.stages[stage], pipeline.get_parameters(stage)
     settings: dict[str, Any] = asdict(pipeline) | asdict(spec) | {"parameters": parameters}
-    if stage == "image":
-        # `patch.inputs` decides which pack holds each image output.
-        settings["patch.inputs"] = sorted(pipeline.patch.inputs)
+    for reader in (item for item in pipeline.stage_table if stage in item.sources):
+        # A reader's `inputs` decide which pack holds each output.
+        settings[f"{reader.name}.inputs"] = sorted(pipeline.stages[reader.name].inputs)
         if spec.module_name == SYNTHETIC_MODULE:
             settings["parameters"] = parameters | dict.fromkeys(_SYNTHETIC_PATCH_PARAMETERS)
     return {

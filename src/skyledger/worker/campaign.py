@@ -139,7 +139,8 @@ class CampaignRunner:
         for grant in reply.leases:
             can_start = versions.pipeline is not None or grant.exclusion_reason is not None
             if can_start and not self._is_draining and grant.lease_id not in self._table.leases:
-                self._start_preparation(self._table.add_lease(grant, versions.spec, get_time()))
+                stage = self._graph.get_stage(grant.block)
+                self._start_preparation(self._table.add_lease(grant, stage, versions.spec, get_time()))
 
     def accept_results(self, lease: LeaseState, results: Results, job_seconds: float) -> None:
         if not self._stager.check_inputs(lease, results.indexes):
@@ -194,7 +195,7 @@ class CampaignRunner:
     def record_free_slots(self, capacity: WorkerCapacity) -> None:
         slot_count = 0
         for lease in self._preparations:
-            if lease.ready_count < len(lease.jobs) and self._graph.is_patch_block(lease.grant.block):
+            if lease.ready_count < len(lease.jobs) and lease.stage.sources:
                 free_count = int(capacity.count_fitting_jobs(lease.grant.resources))
                 slot_count = max(
                     slot_count, min(free_count, slot_count + len(lease.jobs) - lease.ready_count)

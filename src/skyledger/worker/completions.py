@@ -12,13 +12,14 @@ from numpy.typing import NDArray
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
-from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.formats.rows import PROVENANCE_TYPES, Outcomes, build_completion
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.software import SYNTHETIC_DIGEST, RecordDetail, SoftwareUse
 from skyledger.protocol.work import Completion, Failure, LeasedExclusion
 from skyledger.software.records import Record
+from skyledger.specs.stages import Dimension
 from skyledger.system.disk import Buffer
 from skyledger.worker.leases import LeaseState, encode_jobs
 from skyledger.worker.record_uploads import describe_record_file
@@ -116,6 +117,7 @@ class CompletionBuffer:
             slot_seconds=self.slot_seconds,
             worker=worker,
             pipeline=lease.pipeline,
+            stage=lease.stage,
             ring_position=ring_position,
             environment_digest=self._get_environment_digest(lease),
         )
@@ -125,7 +127,7 @@ class CompletionBuffer:
                 site, self.stage_name, None, lease.pipeline.version, record.digest, file, worker
             )
             completion = replace(completion, software=(use,))
-        if "patch" in lease.provenance and CATALOG_OUTPUT in lease.pipeline.patch.publish:
+        if lease.stage.has_catalog and CATALOG_OUTPUT in lease.stage_spec.publish:
             parts = [part.results for part in chain.from_iterable(self._parts.values())]
             completion = declare_schemas(completion, parts, with_candidate=not is_schema_final)
         return completion, packs
@@ -134,7 +136,7 @@ class CompletionBuffer:
         if self.record:
             return self.record.digest
         has_run = lease.grant.exclusion_reason is None
-        return SYNTHETIC_DIGEST if has_run and lease.pipeline.stages[self.stage_name].is_synthetic else ""
+        return SYNTHETIC_DIGEST if has_run and lease.stage_spec.is_synthetic else ""
 
     def _merge_outcomes(self) -> Outcomes:
         parts = list(chain.from_iterable(self._parts.values()))
@@ -145,12 +147,13 @@ class CompletionBuffer:
         columns["duration_s"] = np.repeat(durations_s, row_counts)
         columns["peak_memory_mib"] = np.repeat([part.results.peak_memory_mib for part in parts], row_counts)
         merged = _concatenate_results([part.results for part in parts], columns["job"])
-        if "patch" in columns:
+        lease = next(iter(self._parts))
+        if lease.stage.has_catalog:
             leaves = [merged.leaves.get(row, LeafSummary()) for row in range(self.row_count)]
             names = ("catalog_row_count", "catalog_schema_id", "dropped_row_count")
             columns.update(zip(names, np.array([leaf[: len(names)] for leaf in leaves]).T, strict=True))
             columns["table_summaries"] = np.fromiter((leaf.table_summaries for leaf in leaves), object)
-            if no_leaves := ((0, 0),) * len(next(iter(self._parts)).pipeline.patch.tables):
+            if no_leaves := ((0, 0),) * len(lease.stage_spec.tables):
                 columns["table_leaves"] = np.array([leaf.table_leaves or no_leaves for leaf in leaves])
 
         rows = np.delete(np.arange(self.row_count), list(merged.failures))
@@ -162,7 +165,7 @@ class CompletionBuffer:
             name: columns.pop(name) for name in ("attempt", "finished_at", "duration_s", "peak_memory_mib")
         }
         external_inputs = columns.pop("external_inputs", None)
-        provenance = PatchProvenance(**columns) if "patch" in columns else ImageProvenance(**columns)
+        provenance = PROVENANCE_TYPES[lease.stage.dimension](**columns)
         outputs = {name: _select_values(column, rows) for name, column in merged.outputs.items()}
         excluded = np.flatnonzero(np.isin(rows, list(merged.exclusions)))
         exclusions = {jobs.item(index): merged.exclusions[rows.item(index)] for index in excluded}
@@ -212,7 +215,7 @@ def build_failures(
 
 def _format_label(lease: LeaseState, index: int) -> str:
     provenance = lease.provenance
-    if "patch" in provenance:
+    if lease.stage.dimension is Dimension.PATCH:
         return f"patch {provenance['patch'][index]}"
     detector = lease.detector_labels[provenance["detector"].item(index)]
     return f"exposure {provenance['exposure_id'][index]} detector {detector}"

@@ -20,6 +20,7 @@ from skyledger.protocol.work import (
     Lease,
 )
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Stage
 
 # Durations within 19% of each other share a sample, which is enough for the leader's percentiles.
 _BUCKETS_PER_OCTAVE = 4
@@ -39,9 +40,11 @@ def encode_jobs(jobs: IntArray) -> bytes:
 class LeaseState:
     """Inside a worker, a job is identified by its lease and its index in `jobs`."""
 
-    def __init__(self, grant: Lease, pipeline: PipelineSpec, now: float) -> None:
+    def __init__(self, grant: Lease, stage: Stage, pipeline: PipelineSpec, now: float) -> None:
         self.grant = grant
+        self.stage = stage
         self.pipeline = pipeline  # The only version that may run the lease's jobs.
+        self.stage_spec = pipeline.stages[stage.name]
         self.received_at = now
         self.inputs_digest = hash_manifests(grant.inputs)
         self.jobs = np.array(BitMap.deserialize(grant.jobs).to_array(), np.int64)
@@ -117,8 +120,8 @@ class LeaseTable:
             if with_unreported or lease.unfinished_count
         )
 
-    def add_lease(self, grant: Lease, pipeline: PipelineSpec, now: float) -> LeaseState:
-        lease = self.leases[grant.lease_id] = LeaseState(grant, pipeline, now)
+    def add_lease(self, grant: Lease, stage: Stage, pipeline: PipelineSpec, now: float) -> LeaseState:
+        lease = self.leases[grant.lease_id] = LeaseState(grant, stage, pipeline, now)
         self._unfinished_counts[grant.block] += lease.unfinished_count
         return lease
 

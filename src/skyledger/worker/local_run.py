@@ -77,7 +77,7 @@ async def run_job(
         is_urgent=False,
         resources=resources,
     )
-    lease = LeaseState(grant, pipeline.spec, 0.0)
+    lease = LeaseState(grant, expander.plan.graph.get_stage(job.block), pipeline.spec, 0.0)
     preparer = LeasePreparer(expander.plan, expander, site, partial(_locate_inputs, source))
     batch, inputs = await preparer.prepare_batch(lease)
     results: list[Results] = []
@@ -104,7 +104,7 @@ async def _locate_inputs(
     records = await read_job_records(*source, list(map(JobRef, blocks.tolist(), jobs.tolist())))
     pack_indexes: dict[FileRef, int] = {}
     outputs = {}
-    for name in lease.pipeline.patch.inputs:
+    for name in lease.stage_spec.inputs:
         positions, digests = np.zeros((3, len(records)), np.int64), [bytes(32)] * len(records)
         for row, record in enumerate(records):
             if output := record.outputs.get(name):

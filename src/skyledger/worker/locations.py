@@ -21,7 +21,7 @@ async def locate_outputs(
     stores: StoreClient, lease: LeaseState, blocks: IntArray, jobs: IntArray
 ) -> OutputLocations:
     """Return one row for each (block, job), with the packs of all input manifests in one list."""
-    manifests, names = lease.grant.inputs, lease.pipeline.patch.inputs
+    manifests, names = lease.grant.inputs, lease.stage_spec.inputs
     outputs = {
         name: OutputColumns(*(np.empty(len(jobs), dtype) for dtype in COLUMN_DTYPES.values()))
         for name in names

@@ -17,6 +17,7 @@ from skyledger.plan.expansion import PlanExpander, ShardInputs
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.plan import Plan
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Dimension
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.staging import LeaseInputs
 
@@ -52,7 +53,7 @@ class LeasePreparer:
         return batch, inputs
 
     async def _describe_jobs(self, lease: LeaseState) -> tuple[ImageBatch | PatchBatch, LeaseInputs | None]:
-        if not self._plan.graph.is_patch_block(lease.grant.block):
+        if lease.stage.dimension is Dimension.DETECTOR:
             async with self._image_lock:
                 return await asyncio.to_thread(self._describe_images, lease), None
         async with self._patch_limit:
@@ -114,8 +115,9 @@ class LeasePreparer:
             plan.patch_order,
             self._site,
             grant.attempt,
-            lease.pipeline.get_parameters("patch"),
-            lease.pipeline.patch.external_inputs,
+            lease.pipeline.get_parameters(lease.stage.name),
+            lease.stage_spec.external_inputs,
+            stage_name=lease.stage.name,
         )
         batch.input_radius_deg = plan.camera.detector_diameter_deg + compute_cell_radius_deg(batch.order)
         return batch, LeaseInputs(locations, groups, columns, shard.block[images].astype(np.int64))

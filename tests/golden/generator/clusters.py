@@ -139,9 +139,8 @@ def list_done_jobs(site):
         verdict, entry = machine.apply(index, data), ENTRY_CODEC.decode(data)
         if isinstance(entry, Completion) and entry.campaign == "dr2" and not verdict.is_revoked:
             campaign = machine.ledger.campaigns["dr2"]
-            is_patch_block = campaign.graph.is_patch_block(entry.block)
-            stage = campaign.pipeline.patch if is_patch_block else campaign.pipeline.image
-            dtype = get_record_dtype(len(stage.outputs), is_patch_block)
+            stage = campaign.graph.get_stage(entry.block)
+            dtype = get_record_dtype(len(campaign.pipeline.stages[stage.name].outputs), stage.dimension)
             if entry.reused:
                 times = [None] * len(BitMap.deserialize(entry.jobs))
             else:

@@ -42,7 +42,7 @@ def check_exclusions(files: FileIndex, campaign: CampaignFacts, is_bad_job: Call
     """R20: the policy has excluded only jobs of which every attempt fails."""
     graph = campaign.spec.graph
     for block in range(graph.block_count):
-        names = ["patch"] if graph.is_patch_block(block) else ["exposure_id", "detector"]
+        names = list(graph.get_dimension(block).key_columns)
         manifest = files.get_manifest(campaign.get_manifest(block))
         for row in manifest.read_columns([*names, "exclusion_reason"]).to_pylist():
             if (row["exclusion_reason"] or "").startswith(POLICY_REASON_PREFIX):

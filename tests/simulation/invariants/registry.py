@@ -37,12 +37,12 @@ def summarize_registry(machine: RegistryMachine) -> object:
 
 
 def _list_outputs(spec: CampaignSpec, block: int) -> tuple[str, ...]:
-    return (spec.pipeline.patch if spec.graph.is_patch_block(block) else spec.pipeline.image).outputs
+    return spec.pipeline.stages[spec.graph.get_stage_name(block)].outputs
 
 
 def _decode_outcomes(completion: Completion, spec: CampaignSpec) -> dict[int, Outcome]:
     rows, output_count = decode_rows(completion.rows), len(_list_outputs(spec, completion.block))
-    dtype = get_record_dtype(output_count, spec.graph.is_patch_block(completion.block))
+    dtype = get_record_dtype(output_count, spec.graph.get_dimension(completion.block))
     digests = np.frombuffer(rows.records, dtype)["sha256"].tolist()
     return {
         job: (None,) * output_count if job in rows.exclusions else tuple(row)

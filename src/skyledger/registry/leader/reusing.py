@@ -93,9 +93,7 @@ class Reuser:
             return False
         return campaign.name in self.reused_schemas or any(
             campaign.awaits_reuse(shard) and failed_blocks.isdisjoint(campaign.graph.inputs[shard])
-            for shard in filter(
-                campaign.graph.is_patch_block, campaign.ledger.unaccepted_blocks[campaign.site]
-            )
+            for shard in filter(campaign.graph.is_shard, campaign.ledger.unaccepted_blocks[campaign.site])
         )
 
     def _observe_entry(self, entry: Entry) -> None:
@@ -227,7 +225,7 @@ class Reuser:
         for source in ledger.spec.reuse.sources:
             ancestor = self._context.machine.ledger.campaigns[source.campaign]
             digests = {schema.digest for schema in (ledger.catalog_schema, ancestor.catalog_schema) if schema}
-            if stage == "image" or len(digests) <= 1:
+            if not campaign.graph.get_stage(block).has_catalog or len(digests) <= 1:
                 sources.append(MatchSource(ancestor.spec.plan, source.list_rules(stage), confirmed_jobs))
         failed_s = get_time() - self._failures[block].first_failed_at if block in self._failures else 0.0
         jobs = campaign.select_runnable_jobs(block, BitMap(range(campaign.graph.job_counts[block])))

@@ -105,7 +105,7 @@ def build_seal_request(
         block=block,
         epoch=campaign.ledger.records[block].epoch,
         site=campaign.site,
-        is_patch_block=campaign.graph.is_patch_block(block),
+        stage=campaign.graph.get_stage(block),
         job_count=campaign.graph.job_counts[block],
         plan_digest=campaign.ledger.spec.plan.digest,
         pipeline=campaign.ledger.spec.pipeline,

@@ -34,7 +34,7 @@ class ManifestAuditor:
             self._check_header(block, manifest)
             self._check_outcomes(block, manifest)
             self._check_image_jobs(block, manifest)
-        names = [f"{name}_sha256" for name in self._plan.pipeline.patch.inputs]
+        names = [f"{name}_sha256" for name in self._plan.pipeline.catalog_stage.inputs]
         self._input_digests[block] = manifest.read_columns(names)
 
     def check_patch_block(self, manifest: Manifest, inputs: ShardInputs) -> None:
@@ -60,9 +60,7 @@ class ManifestAuditor:
         check_value("site", header.site, audit.blocks[block].owner)
         check_value("epoch", header.epoch, audit.blocks[block].epoch)
         check_value("job count", manifest.job_count, graph.job_counts[block])
-        check_value(
-            "outputs", header.outputs, get_output_kinds(self._plan.pipeline, graph.is_patch_block(block))
-        )
+        check_value("outputs", header.outputs, get_output_kinds(self._plan.pipeline, graph.get_stage(block)))
         check_value("input blocks", [file.block for file in header.inputs], graph.inputs[block])
         for file in header.inputs:
             expected = audit.blocks[file.block]
@@ -101,7 +99,7 @@ class ManifestAuditor:
         epochs = np.where(is_reused, header.epoch, convert_to_numpy(table["epoch"], np.int32))
         check_column("epoch", epochs, header.epoch)
         check_value("the null count of pipeline_version", table["pipeline_version"].null_count, 0)
-        valid_versions = self._audit.pipeline_versions[self._plan.graph.is_patch_block(header.block)]
+        valid_versions = self._audit.pipeline_versions[self._plan.graph.get_stage_name(header.block)]
         for item in count_versions(table):
             expected = [version for campaign, version in valid_versions if campaign == item.reused_from]
             if item.version not in expected:
@@ -125,7 +123,7 @@ class ManifestAuditor:
         self._result.image_job_count += len(keys)
 
     def _hash_inputs(self, inputs: ShardInputs) -> tuple[NDArray[np.int64], Digests]:
-        names, blocks = self._plan.pipeline.patch.inputs, self._plan.graph.inputs[self._audit.shard]
+        names, blocks = self._plan.pipeline.catalog_stage.inputs, self._plan.graph.inputs[self._audit.shard]
         tables = [self._input_digests[block] for block in blocks]
         first_rows = np.cumsum([0, *map(len, tables)])
         rows = first_rows[np.searchsorted(blocks, inputs.block)] + inputs.job

@@ -28,7 +28,6 @@ from skyledger.release.layout import ReleaseSummary
 from skyledger.release.leaf_index import merge_leaf_records
 from skyledger.release.operations import Operations, check_operations, list_valid_versions
 from skyledger.release.ownership import Ownership, check_history
-from skyledger.specs.reuse import STAGE_NAMES
 from skyledger.system.errors import InputError
 
 DocumentT = TypeVar("DocumentT")
@@ -62,16 +61,16 @@ class ReleaseAuditor:
             blocks = decode_document(layout.CANDIDATE_PATH, contents, layout.CandidateExtent).list_blocks(
                 graph
             )
-        self.shards = list(filter(graph.is_patch_block, blocks))
+        self.shards = list(filter(graph.is_shard, blocks))
         self.manifest_paths = {
-            block: layout.format_manifest_path(block, graph.is_patch_block(block)) for block in blocks
+            block: layout.format_manifest_path(block, graph.get_stage(block)) for block in blocks
         }
         self._check_root_paths()
         self.collection = load_collection(documents, plan.patch_order)
         self.operations = decode_document(
             layout.OPERATIONS_PATH, documents[layout.OPERATIONS_PATH], Operations
         )
-        self._versions = [list_valid_versions(self.operations, stage) for stage in STAGE_NAMES]
+        self._versions = {stage: list_valid_versions(self.operations, stage) for stage in graph.stage_blocks}
         ownership = decode_document(layout.OWNERSHIP_PATH, documents[layout.OWNERSHIP_PATH], Ownership)
         self._assignments = {item.block: item for item in ownership.accepted}
         problems = {
@@ -138,7 +137,7 @@ class ReleaseAuditor:
         return [total.use for total in totals]
 
     def _check_root_paths(self) -> None:
-        stage, release_format = self._plan.pipeline.patch, self._summary.format
+        stage, release_format = self._plan.pipeline.catalog_stage, self._summary.format
         paths = [*layout.REQUIRED_PATHS, *self.manifest_paths.values()]
         paths += [layout.SOFTWARE_PATH] * (self._summary.version >= 5)
         paths += [layout.CANDIDATE_PATH] * self._summary.is_candidate

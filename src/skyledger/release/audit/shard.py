@@ -51,7 +51,7 @@ class _ShardAuditor:
 
     async def check_files(self) -> AuditResult:
         shard, result = self._shard, self._result
-        with self._record_problem(layout.format_manifest_path(shard, is_patch_block=True)):
+        with self._record_problem(self._format_manifest_path(shard)):
             # First, because one pass over the shard also expands all its input blocks.
             inputs = await asyncio.to_thread(self._expander.expand_shard, shard)
             input_blocks = self._expander.plan.graph.inputs[shard]
@@ -62,6 +62,9 @@ class _ShardAuditor:
                 await self._check_outputs(manifest)
         result.problems = sorted(result.problems)[:MAX_SHARD_PROBLEMS]
         return result
+
+    def _format_manifest_path(self, block: int) -> str:
+        return layout.format_manifest_path(block, self._expander.plan.graph.get_stage(block))
 
     @contextlib.contextmanager
     def _record_problem(self, path: str) -> Iterator[None]:
@@ -83,7 +86,7 @@ class _ShardAuditor:
         return await asyncio.to_thread(Manifest, contents)
 
     async def _check_input_block(self, block: int) -> None:
-        with self._record_problem(layout.format_manifest_path(block, is_patch_block=False)):
+        with self._record_problem(self._format_manifest_path(block)):
             await self._run_check(self._manifests.check_input_block, block, await self._read_manifest(block))
 
     async def _check_outputs(self, manifest: Manifest) -> None:

@@ -16,7 +16,7 @@ from skyledger.system.errors import InputError
 class StoredCandidate(StoredRelease):
     def __init__(self, client: OperatorClient, root: ReleaseRoot, tasks: asyncio.TaskGroup) -> None:
         campaign = Campaign(root.records.spec, 0)
-        if CATALOG_OUTPUT not in campaign.pipeline.patch.publish:
+        if CATALOG_OUTPUT not in campaign.pipeline.catalog_stage.publish:
             raise InputError(f"campaign {campaign.name} publishes no catalog")
         for record in root.records.blocks:
             campaign.put_record(record, 0)

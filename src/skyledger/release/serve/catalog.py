@@ -16,6 +16,7 @@ from skyledger.release import hats
 from skyledger.release.collection.model import Collection
 from skyledger.release.exclusions import name_detector
 from skyledger.release.layout import PLAN_PATH, ReleaseSummary
+from skyledger.specs.stages import Stage
 from skyledger.system.disk import Buffer
 
 
@@ -59,7 +60,7 @@ class ReleaseFiles(Protocol):
     async def open_document(self, path: str) -> CatalogFile:
         """Open the plan or another document that the root digest covers."""
 
-    async def open_manifest(self, block: int, is_patch_block: bool) -> CatalogFile: ...
+    async def open_manifest(self, block: int, stage: Stage) -> CatalogFile: ...
 
     async def open_leaf(self, collection: Collection, patch: int) -> CatalogFile | None: ...
 

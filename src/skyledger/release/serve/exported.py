@@ -19,6 +19,7 @@ from skyledger.release.collection.descriptions import COLLECTION_PATH
 from skyledger.release.collection.model import Collection, is_collection_document, load_collection
 from skyledger.release.serve.catalog import CatalogFile, iterate_public_exclusions
 from skyledger.release.serve.spooling import spool_chunks
+from skyledger.specs.stages import Stage
 from skyledger.system.errors import InputError, SkyledgerError
 
 MAX_STARTUP_HASH_BYTES = 256 << 20  # Later files are hashed when they are first requested.
@@ -92,8 +93,8 @@ class ExportedRelease:
 
         return CatalogFile(version[0], read_range, self._checksums[path])
 
-    async def open_manifest(self, block: int, is_patch_block: bool) -> CatalogFile:
-        path = layout.format_manifest_path(block, is_patch_block)
+    async def open_manifest(self, block: int, stage: Stage) -> CatalogFile:
+        path = layout.format_manifest_path(block, stage)
         if self._summary.is_candidate and path not in self._checksums:
             raise InputError(f"block {block} is outside this candidate")
         return await self.open_document(path)

@@ -20,6 +20,7 @@ from skyledger.plan.images import convert_to_ra_dec
 from skyledger.plan.search import find_cone_cells
 from skyledger.release import layout
 from skyledger.release.serve.catalog import ReleaseFiles
+from skyledger.specs.stages import Stage
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import InputError
 
@@ -156,11 +157,11 @@ class SkyCoverage:
         """Raises `InputError` if a candidate lacks `block`."""
         if (reasons := self._reasons.get(block)) is not None:
             return reasons
-        is_shard = self._plan.graph.is_shard(block)
+        stage = self._plan.graph.get_stage(block)
         if not self._has_exclusions and not layout.is_candidate_name(self._files.campaign):
             return {}
-        names = [*(["patch"] if is_shard else ["exposure_id", "detector"]), "exclusion_reason"]
-        manifest = await _read_columns(self._files, block, is_shard, names)
+        names = [*stage.dimension.key_columns, "exclusion_reason"]
+        manifest = await _read_columns(self._files, block, stage, names)
         rows = await asyncio.to_thread(lambda: manifest.read_columns(names).drop_null().to_pydict())
         reasons = {
             tuple(key): redact_credentials(reason) for *key, reason in zip(*map(rows.get, names), strict=True)
@@ -169,9 +170,9 @@ class SkyCoverage:
         return reasons
 
 
-async def _read_columns(files: ReleaseFiles, block: int, is_shard: bool, names: Sequence[str]) -> Manifest:
+async def _read_columns(files: ReleaseFiles, block: int, stage: Stage, names: Sequence[str]) -> Manifest:
     """Return a manifest of which only the columns `names` can be read. They are a small part of it."""
-    file = await files.open_manifest(block, is_shard)
+    file = await files.open_manifest(block, stage)
     sparse_file = mmap.mmap(-1, file.size, mmap.MAP_PRIVATE)  # Only the pages that are written take memory.
 
     async def load_range(offset: int, size: int) -> None:

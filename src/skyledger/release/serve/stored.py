@@ -38,6 +38,7 @@ from skyledger.release.operations import Operations
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
 from skyledger.release.serve.derived import DerivedFiles
+from skyledger.specs.stages import Stage
 from skyledger.system.concurrency import gather_results, run_pipelined
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import InputError, SkyledgerError
@@ -105,8 +106,8 @@ class StoredRelease:
         for block, record in sorted(self._records.items()):
             if record.seal and record.seal.excluded_job_count:
                 manifest = await self._read_manifest(record)
-                is_patch_block = self._spec.graph.is_patch_block(block)
-                yield await asyncio.to_thread(encoder.encode_lines, manifest, is_patch_block)
+                stage = self._spec.graph.get_stage(block)
+                yield await asyncio.to_thread(encoder.encode_lines, manifest, stage)
 
     async def open_exclusions(self) -> CatalogFile:
         return await self._caches.derived_files.open_exclusions(self)
@@ -115,7 +116,7 @@ class StoredRelease:
         file = self._spec.plan if path == PLAN_PATH else self._documents[path]
         return self._open_file(file, tuple(self._client.cluster.sites))
 
-    async def open_manifest(self, block: int, is_patch_block: bool) -> CatalogFile:
+    async def open_manifest(self, block: int, stage: Stage) -> CatalogFile:
         record = self._records[block]
         if record.seal is None:
             raise InputError(f"block {block} is outside this candidate")
@@ -129,7 +130,7 @@ class StoredRelease:
     async def open_public_file(self, collection: Collection, path: str) -> CatalogFile | None:
         order, parts = collection.settings.patch_order, hats.parse_partition_path(path)
         if parts and parts[1].order == order:
-            for name in self._spec.pipeline.patch.publish:
+            for name in self._spec.pipeline.catalog_stage.publish:
                 if collection.is_output_file(name, parts[1].pixel, path):
                     return await self._open_output(name, parts[1].pixel, order)
         if not collection.is_indexed:
@@ -180,7 +181,7 @@ class StoredRelease:
     async def _read_index(self, record: BlockRecord) -> _ShardIndex:
         manifest = await self._read_manifest(record)
         patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
-        return _ShardIndex(patches, manifest.read_locations(self._spec.pipeline.patch.publish))
+        return _ShardIndex(patches, manifest.read_locations(self._spec.pipeline.catalog_stage.publish))
 
     def _open_file(self, file: FileRef, sites: tuple[str, ...]) -> CatalogFile:
         async def read_range(offset: int, size: int) -> Buffer:
@@ -220,7 +221,7 @@ class ReleaseWatcher:
             release = campaign.header.release
             if (
                 release
-                and CATALOG_OUTPUT in campaign.spec.pipeline.patch.publish
+                and CATALOG_OUTPUT in campaign.spec.pipeline.catalog_stage.publish
                 and name not in self.releases
             ):
                 self.releases[name] = StoredRelease(self._client, campaign, release, self._caches)

@@ -78,7 +78,7 @@ async def _read_rows(
 ) -> list[SelectedRows]:
     replies = []
     for selection in selections:
-        file = await files.open_manifest(selection.block, graph.is_patch_block(selection.block))
+        file = await files.open_manifest(selection.block, graph.get_stage(selection.block))
         manifest = Manifest(await file.read_contents())
         jobs = await asyncio.to_thread(find_jobs, manifest, selection)
         replies.append(await asyncio.to_thread(select_rows, manifest, selection, jobs, "accepted"))

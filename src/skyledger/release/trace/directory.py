@@ -35,9 +35,7 @@ def open_tracer(directory: Path) -> Tracer:
         return search_record(Record.decode((directory / format_record_path(digest)).read_bytes()), key)
 
     def read_selection(selection: RowSelection) -> SelectedRows:
-        path = directory / layout.format_manifest_path(
-            selection.block, plan.graph.is_patch_block(selection.block)
-        )
+        path = directory / layout.format_manifest_path(selection.block, plan.graph.get_stage(selection.block))
         if summary.is_candidate and not path.exists():
             return SelectedRows("unaccepted")
         try:

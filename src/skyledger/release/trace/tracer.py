@@ -32,6 +32,7 @@ from skyledger.release.trace.model import (
 )
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import Origin
+from skyledger.specs.stages import Dimension
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import gather_pair, run_pipelined
 from skyledger.system.errors import InputError
@@ -113,7 +114,7 @@ class Tracer:
         images: list[_Image] = []
         patches = set()
         for block, jobs in _group_by_block(page_jobs):
-            if graph.is_patch_block(block):
+            if graph.get_dimension(block) is Dimension.PATCH:
                 patches.update(self.expander.list_patches(block)[jobs].tolist())
             else:
                 block_images = self.expander.expand_image_block(block)
@@ -172,7 +173,7 @@ class Tracer:
         checking_versions = {
             (campaign, item.version)
             for campaign, item in pipelines
-            if any(spec.sha256_column for spec in item.image.external_inputs.values())
+            if any(spec.sha256_column for _, spec in item.list_external_inputs())
         }
         for image in trace.images:
             if image.result and "external_inputs" in image.result:

@@ -139,7 +139,7 @@ def _read_results(
         if name == LOG_OUTPUT:
             return log.encode()
         path = directory / config.get_file_name(name)
-        return read_output_file(config, batch.stage_name, name, path, check_table_size)
+        return read_output_file(config, isinstance(batch, PatchBatch), name, path, check_table_size)
 
     def check_table_size(table_bytes: int) -> None:
         table_sizes.append(table_bytes)  # All of a job's tables are converted together.

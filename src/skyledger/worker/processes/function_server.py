@@ -79,7 +79,7 @@ def serve_calls(_launch: Launch, descriptors: list[int]) -> None:
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
     setup: Setup = channel.read_message()
-    if setup.stage_name == "patch":
+    if setup.config.inputs:
         install_row_digests()
     settings = read_process_settings()
     import_state = ImportState()
