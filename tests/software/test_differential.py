@@ -28,15 +28,16 @@ COMMANDS = (
     *("cat {0}", "wc -c < {0}", "cmp {0} {1}", "awk 1 {0}", "grep -r . {0} | sort", "{0}", ". {0}"),
     *("ls {0}", "ls -RF {0}", "echo {0}/*", "find {0} -type f | sort", "find -L {0} -size +0 -type f | sort"),
     *(f"[ -{test} {{0}} ]" for test in "edLxrws"),
-    *("readlink {0}", "realpath {0}", "stat -c %F {0}", "(cd -P {0} && pwd)"),
-    *("cp -r {0} c; cat c c/a", "cp -rL {0} c; ls -R c", "tar -C {0} -cf - . | tar -tf - | sort"),
+    *("readlink {0}", "stat -c %F {0}", "(cd -P {0} && pwd)"),
+    *("cp -r {0} {2}; cat {2} {2}/a", "cp -rL {0} {2}; ls -R {2}", "tar -C {0} -cf - . | tar -tf - | sort"),
     *(
         "(cd {0} && cat a && ls)",
         "(cd -P {0} && cat ../a)",
-        "ln -s {0} s; cat s s/a; ls s/",
-        "ln {0} h; cat h",
+        "ln -s {0} {2}; cat {2} {2}/a; ls {2}/",
+        "ln {0} {2}; cat {2}",
     ),
     *("PATH={0}:{1}:$PATH a", "env {0}", 'echo "${{A-unset}}"', "cat ${{B:-{0}}}"),
+    PYTHON + " -c 'import os, sys; print(os.path.realpath(sys.argv[1]))' {0}",
     "PYTHONPATH=$PYTHONPATH:{0} " + PYTHON + " -c 'import a; print(a.__file__)'",
 )
 
@@ -136,9 +137,9 @@ def run_seed(seed, directory):
         tree.change_randomly(generator)
     commands = [
         generator.choice(COMMANDS).format(
-            *(f"{tree.root}/{name}" for name in generator.sample(READ_NAMES, 2))
+            *(f"{tree.root}/{name}" for name in generator.sample(READ_NAMES, 2)), scratch_name
         )
-        for _ in range(2)
+        for scratch_name in ("x", "y")
     ]
     return tree.run_trial(
         "; echo $?; ".join(commands), lambda: [tree.change_randomly(generator) for _ in "12"]

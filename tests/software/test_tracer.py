@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from skyledger.software import kernel, tracer
+from skyledger.software import digests, kernel, tracer
 from skyledger.software.recorder import Recorder
 from skyledger.software.system_calls import ARCHITECTURES, SYSTEM_CALLS
 from tests.software.attempts import PAUSE, PYTHON_HEADER, requires_tracing
@@ -117,8 +117,13 @@ def test_death_of_the_tracer_kills_the_job(site):
     assert process.returncode == -signal.SIGKILL
 
 
-def test_setuid_program_is_opaque_and_names_the_remedy(site):
+def test_setuid_program_of_another_user_is_opaque_and_names_the_remedy(site, monkeypatch):
     os.chmod(shutil.copy(shutil.which("true"), site.root / "bin/runtime"), 0o4755)
+    if os.statvfs(site.root).f_flag & os.ST_NOSUID:
+        pytest.skip("the temporary directory is mounted nosuid")
+    assert site.run_job("runtime").failure_hint == ""
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    monkeypatch.setattr(digests, "SHARED_TABLE_PATH", str(site.root / "digests"))
     attempt = site.run_job("runtime")
     assert "observe = false" in attempt.failure_hint
     assert site.list_stale_names(attempt) == [f"{site.root}/bin/runtime"]

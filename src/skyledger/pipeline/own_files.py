@@ -83,7 +83,7 @@ class OwnFiles:
 
     def _compare_facts(self, record: Record) -> Iterator[tuple[str, str]]:
         for (aspect, recorded_name), value in record.facts.items():
-            if not is_own_name(recorded_name) or ("written", recorded_name) in record.facts:
+            if not is_own_name(recorded_name):
                 continue
             name = normalize_own_name(recorded_name)
             if aspect in ("content", "type") and value == ABSENT:
@@ -94,7 +94,8 @@ class OwnFiles:
                 if value != self._digests[name]:
                     yield name, _DIFFERENT
             elif aspect == "content" or (aspect == "type" and value in ("file", "executable")):
-                if name not in self._digests and not self._is_omitted(name):
+                is_output = ("written", recorded_name) in record.facts
+                if not (name in self._digests or is_output or self._is_omitted(name)):
                     yield name, _EXTRA
             elif aspect in ("names", "module") and not self._is_shadowed(recorded_name):
                 yield from ((item, _MISSING) for item in self._list_missing_entries(aspect, name, value))

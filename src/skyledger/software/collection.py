@@ -129,10 +129,11 @@ class FactCollector:
         return Observation(self._facts, self._read_files, frozenset(self._changed_names), open_paths)
 
     def _settle_writable_paths(self) -> None:
-        """Discarding an attempt for its own write would repeat for ever."""
+        """Discarding an attempt for its own write would repeat for ever, but no job may edit the pipeline."""
         for path in self._writable_paths:
             self._facts.pop(("size", name := self.get_name(path)), None)
-            if (file := self._read_files.get(path)) and read_file_version(path) != file.version:
+            file = None if is_own_name(name) else self._read_files.get(path)
+            if file and read_file_version(path) != file.version:
                 self.add_opaque_fact(name, "the job read and wrote it")
                 self.forget_version(path)
                 self._changed_names.discard(name)

@@ -13,6 +13,7 @@ from skyledger.system.procfs import read_proc_file
 
 # A write within this time of the previous one may leave a file's timestamps as they are.
 TIMESTAMP_RESOLUTION_NS = 2_000_000_000
+SHARED_TABLE_PATH = "/dev/shm/skyledger-digests"  # A user's ID follows.
 BYTECODE_HEADER_BYTES = 16
 _READ_BYTES = 1 << 20
 _KEY_BYTES, _VALUE_BYTES, _SLOT_BYTES = 16, 32, 64
@@ -30,8 +31,8 @@ class HashedFile(NamedTuple):
 class SharedTable:
     """A lossy hash table in a file of at most 16 MiB. A checksum detects a torn slot, so it needs no lock."""
 
-    def __init__(self, path: str | None = None) -> None:
-        path = path or f"/dev/shm/skyledger-digests-{os.geteuid()}"
+    def __init__(self) -> None:
+        path = f"{SHARED_TABLE_PATH}-{os.geteuid()}"
         self._boot_id = read_proc_file("/proc/sys/kernel/random/boot_id")
         try:
             self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
@@ -80,8 +81,8 @@ class SharedTable:
 class FileHasher:
     """It is thread-safe."""
 
-    def __init__(self, table: SharedTable | None = None) -> None:
-        self.table = table or SharedTable()
+    def __init__(self) -> None:
+        self.table = SharedTable()
 
     def hash_file(self, path: str, offset: int = 0) -> HashedFile:
         """Blocks. Opening the file makes an NFS client revalidate its attributes. Raises `OSError`."""

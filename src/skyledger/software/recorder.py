@@ -190,11 +190,13 @@ class Recorder:
 
     def _record_program(self, tracee: Tracee, path: str) -> str:
         """Return the path of its interpreter, or ""."""
-        mode, interpreter = os.stat(path).st_mode, _read_interpreter(tracee, path)
-        if mode & stat.S_ISUID and not interpreter:
-            self.note_interference(self._context.label_path(path), f"the job ran the setuid program {path}")
+        status, interpreter = os.stat(path), _read_interpreter(tracee, path)
+        if not interpreter and _would_change_identity(path, status):
+            self.note_interference(
+                self._context.label_path(path), f"the job ran the setuid or setgid program {path}"
+            )
         if selected_path := self._selector.resolve_path(path):
-            self._collector.add_fact("type", selected_path, describe_mode(mode))
+            self._collector.add_fact("type", selected_path, describe_mode(status.st_mode))
             self._collector.add_role(selected_path, "program")
             readable_path = path if interpreter else f"/proc/{tracee.pid}/exe"
             self._add_contents(selected_path, os.path.realpath(path), readable_path)
@@ -349,6 +351,15 @@ class Recorder:
             os.path.samefile(f"/proc/{tracee.pid}/{name}", f"/proc/self/{name}")
             for name in ("ns/mnt", "root")
         )
+
+
+def _would_change_identity(path: str, status: os.stat_result) -> bool:
+    """Whether the program would get another user or group if it were not traced."""
+    changes_user = status.st_mode & stat.S_ISUID and status.st_uid != os.geteuid()
+    changes_group = (
+        status.st_mode & stat.S_ISGID and status.st_mode & stat.S_IXGRP and status.st_gid != os.getegid()
+    )
+    return bool(changes_user or changes_group) and not os.statvfs(path).f_flag & os.ST_NOSUID
 
 
 def _read_interpreter(tracee: Tracee, path: str) -> str:
