@@ -121,6 +121,7 @@ def test_directory_over_the_limit_matters_only_to_unobserved_jobs(directory, mon
         ("cat $ROOT/pipeline/flats/g", {"flats/g": None}, "flats/g is missing"),
         ("cat $ROOT/pipeline/flats/*", {"flats/g": None}, "flats/g is missing"),
         ("cat $ROOT/pipeline/flats/*", {"flats/i": "1"}, "flats/i was not submitted"),
+        ("echo $ROOT/pipeline/flats/*", {"flats/i": "1"}, "flats/i was not submitted"),
         ("[ -e $ROOT/pipeline/flag ]", {"flag": ""}, "flag was not submitted"),
         ("py:import colorsys", {"colorsys.py": None}, "colorsys.py is missing"),
         ("py:import json", {"json.py": ""}, "json.py was not submitted"),

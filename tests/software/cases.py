@@ -44,7 +44,6 @@ CHANGES = {
     "retargeted-link": ("cat $ROOT/current/a", {"v1/a": "1", "v2/a": "2", "current": "->v1"}, {"current": "->v2"}),
     "chdir-through-link": ("cd $ROOT/current; cat a", {"v1/a": "1", "v2/a": "2", "current": "->v1"}, {"current": "->v2"}),
     "link-from-scratch": ("ln -s $ROOT/current d; cat d/a", {"v1/a": "1", "v2/a": "2", "current": "->v1"}, {"current": "->v2"}),
-    "hard-link-in-scratch": ("ln $ROOT/a b; cat b", {"a": "1"}, {"a": "2"}),
     "interpreter": ("$ROOT/tool", {"tool": "#!ROOT/bin/run\n", "bin/run": SHELL + "echo 1"}, {"bin/run": SHELL + "echo 2"}),
     "missing-interpreter": ("$ROOT/tool 2>/dev/null; true", {"tool": "#!ROOT/bin/run\n"}, {"bin/run": SHELL + "echo 2"}),
     "launcher": (". $ROOT/activate; fit", {"activate": "PATH=ROOT/env/bin:$PATH", "env/bin/fit": SHELL + "echo 1"}, {"env/bin/fit": SHELL + "echo 2"}),

@@ -1,6 +1,7 @@
 """What a traced job reads decides its reuse, and whether it can be published with another."""
 
 import os
+import py_compile
 import shutil
 import socket
 import sqlite3
@@ -89,11 +90,30 @@ def test_overwrite_and_restore_of_an_open_file_discards_the_attempt(site):
     assert attempt.discard_reasons == [f"{site.root}/a"]
 
 
-def test_file_that_the_job_reads_and_writes_is_opaque_and_discards_nothing(site):
-    site.write_files({"counter": "1"})
-    attempt = site.run_job("cat $ROOT/counter; echo 1 >> $ROOT/counter; cat $ROOT/counter")
+@pytest.mark.parametrize(
+    ("source", "cause"),
+    [("echo 1 >> $ROOT/a", "read and wrote"), ("ln $ROOT/a b; cat b; rm b", "hard-linked")],
+)
+def test_file_that_the_job_itself_changes_is_opaque_and_discards_nothing(site, source, cause):
+    site.write_files({"a": "1"})
+    attempt = site.run_job(f"cat $ROOT/a; {source}; cat $ROOT/a")
     assert attempt.discard_reasons == []
-    assert attempt.record.list_opaque_facts() == [(f"{site.root}/counter", "the job read and wrote it")]
+    assert cause in dict(attempt.record.list_opaque_facts())[f"{site.root}/a"]
+
+
+def test_outdated_bytecode_with_a_checked_hash_is_no_conflict(site):
+    """conda rewrites a source when it installs it, and the first job then replaces its bytecode."""
+    site.write_files({"lib/fit.py": "print(1)"})
+    py_compile.compile(
+        site.root / "lib/fit.py", invalidation_mode=py_compile.PycInvalidationMode.CHECKED_HASH
+    )
+    site.write_files({"lib/fit.py": "print(2)"})
+    first, second = site.run_job("py:import fit"), site.run_job("py:import fit")
+    assert (first.output, list_conflicts(first.record, second.record), site.list_stale_names(first)) == (
+        "2\n",
+        [],
+        [],
+    )
 
 
 def test_variables_decide_reuse_and_stay_secret(site):
@@ -268,21 +288,3 @@ def test_too_many_facts_are_opaque_but_keep_the_own_files(site, monkeypatch):
     assert "external_inputs" in dict(attempt.record.list_opaque_facts())["record limit"]
     assert "{pipeline}/a" in attempt.record.list_files()
     assert len(attempt.observation.facts) < 150
-
-
-@pytest.mark.xfail(strict=True, reason="a hard link sets the ctime, like an overwrite that was reverted")
-def test_hard_link_by_another_job_discards_nothing(site):
-    site.write_files({"a": "1"})
-    attempt = site.run_job(f"cat $ROOT/a; {PAUSE}", lambda _: os.link(site.root / "a", site.root / "b"))
-    assert not attempt.discard_reasons
-
-
-@pytest.mark.xfail(strict=True, reason="concurrent readers share and write the -shm file")
-def test_concurrent_reader_of_a_wal_database_is_no_conflict(site):
-    create_wal_database(site.root / "g.db")
-    source = IRRELEVANT_CHANGES["database-in-wal-mode"][0]
-    first = site.run_job(source)
-    (connection := sqlite3.connect(site.root / "g.db")).execute("select * from g").fetchall()
-    second = site.run_job(source)
-    connection.close()
-    assert not second.discard_reasons and not list_conflicts(first.record, second.record)

@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib.util
-import os
 import threading
 from collections import defaultdict
 from collections.abc import Iterator
@@ -97,18 +96,32 @@ class OwnFiles:
                 is_output = ("written", recorded_name) in record.facts
                 if not (name in self._digests or is_output or self._is_omitted(name)):
                     yield name, _EXTRA
-            elif aspect in ("names", "module") and not self._is_shadowed(recorded_name):
-                yield from ((item, _MISSING) for item in self._list_missing_entries(aspect, name, value))
+            elif aspect == "names" and not self._is_shadowed(recorded_name):
+                if (entries := decode_listing(value)) is not None:
+                    yield from self._compare_listing(name, entries)
+            elif aspect == "module" and not self._is_shadowed(recorded_name):
+                directory, _, module_name = name.rpartition("/")
+                expected = encode_module_entries(module_name, self._entries.get(directory, ()))
+                yield from self._find_missing_entries(
+                    directory, set(expected.split("/")) - {"", *value.split("/")}
+                )
 
-    def _list_missing_entries(self, aspect: str, name: str, value: str) -> list[str]:
-        if aspect == "names":
-            directory, expected, entries = name, self._entries.get(name, set()), decode_listing(value)
-        else:
-            directory, _, module_name = name.rpartition("/")
-            expected = set(encode_module_entries(module_name, self._entries.get(directory, ())).split("/"))
-            entries = frozenset(("", *value.split("/")))
-        names = [] if entries is None else [f"{directory}/{entry}" for entry in sorted(expected - entries)]
-        return [item for item in names if not self._is_package(item)]
+    def _compare_listing(self, directory: str, entries: dict[str, str]) -> Iterator[tuple[str, str]]:
+        """A site may keep its own files at the top level. One that a job uses has a fact of its own."""
+        yield from self._find_missing_entries(directory, self._entries.get(directory, set()) - entries.keys())
+        for entry, entry_type in entries.items() if directory != PIPELINE_LABEL else ():
+            name = f"{directory}/{entry}"
+            if (
+                entry_type == "f"
+                and is_own_name(name)
+                and not (name in self._digests or self._is_omitted(name))
+            ):
+                yield name, _EXTRA
+
+    def _find_missing_entries(self, directory: str, entries: set[str]) -> Iterator[tuple[str, str]]:
+        for entry in sorted(entries):
+            if not (directory == PIPELINE_LABEL and entry in self._packages):
+                yield f"{directory}/{entry}", _MISSING
 
     def _compare_all_files(self) -> Iterator[tuple[str, str]]:
         for name, reason in self._omissions.items():
@@ -150,9 +163,6 @@ class OwnFiles:
         top_name, *other_names = name.removeprefix(PIPELINE_LABEL).lstrip("/").split("/")
         root = self._packages.get(top_name) or (self._directory and self._directory / top_name)
         return root and root.joinpath(*other_names)
-
-    def _is_package(self, name: str) -> bool:
-        return os.path.dirname(name) == PIPELINE_LABEL and os.path.basename(name) in self._packages
 
     def _is_shadowed(self, recorded_name: str) -> bool:
         label, _, relative_path = recorded_name.partition("/")

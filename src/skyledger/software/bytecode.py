@@ -13,6 +13,7 @@ from skyledger.system.file_versions import FileVersion
 
 _BYTECODE_NAME = re.compile(r"(.+?)\.[\w-]+(?:\.opt-\d)?\.pyc")
 _HEADER = struct.Struct("<4xIII")  # The flags, then the source's mtime in seconds and its size.
+_CHECKED_HASH_FLAGS = 3  # Python itself compares the source's hash (PEP 552).
 _UINT32_MASK = 0xFFFFFFFF
 
 
@@ -60,5 +61,6 @@ class BytecodeRule:
             source = None
         if source is None or source.version != version:
             collector.note_change(source_path)
-        if flags or changed_at_ns >= written_at_ns:  # The bytecode may be that of an earlier source.
+        may_be_stale = flags != _CHECKED_HASH_FLAGS if flags else changed_at_ns >= written_at_ns
+        if may_be_stale:
             collector.add_bytecode(path, descriptor_path)

@@ -29,6 +29,7 @@ class FactCollector:
         self._read_files: dict[str, HashedFile] = {}
         self._changed_names: set[str] = set()
         self._writable_paths: set[str] = set()  # Existing files that the attempt has opened for writing.
+        self._linked_paths: set[str] = set()
         self._modified_directories: set[str] = set()
         self._roles: dict[str, str] = {}
 
@@ -106,6 +107,10 @@ class FactCollector:
         if self.get_name(path):
             self._writable_paths.add(path)
 
+    def note_linked_path(self, path: str) -> None:
+        if self.get_name(path):
+            self._linked_paths.add(path)
+
     def note_written_path(self, path: str) -> None:
         self._selector.add_written_path(path)
         self.forget_version(path)
@@ -129,14 +134,19 @@ class FactCollector:
         return Observation(self._facts, self._read_files, frozenset(self._changed_names), open_paths)
 
     def _settle_writable_paths(self) -> None:
-        """Discarding an attempt for its own write would repeat for ever, but no job may edit the pipeline."""
+        """Discarding an attempt for its own change would repeat for ever. No job may edit the pipeline."""
         for path in self._writable_paths:
-            self._facts.pop(("size", name := self.get_name(path)), None)
-            file = None if is_own_name(name) else self._read_files.get(path)
-            if file and read_file_version(path) != file.version:
-                self.add_opaque_fact(name, "the job read and wrote it")
-                self.forget_version(path)
-                self._changed_names.discard(name)
+            self._facts.pop(("size", self.get_name(path)), None)
+            if (file := self._read_files.get(path)) and read_file_version(path) != file.version:
+                self._waive_check(path, "the job read and wrote it")
+        for path in self._linked_paths:  # Each job's link, and its removal, set the ctime.
+            self._waive_check(path, "the job hard-linked it; use a symbolic link")
+
+    def _waive_check(self, path: str, cause: str) -> None:
+        if not is_own_name(name := self.get_name(path)):
+            self.add_opaque_fact(name, cause)
+            self.forget_version(path)
+            self._changed_names.discard(name)
 
     def _settle_written_paths(self, paths: list[str]) -> None:
         """A path that the attempt missed and then created counts in its final state."""

@@ -49,7 +49,7 @@ class ConflictDetector(Generic[Source]):
         self._conflicts: dict[str, Conflict[Source]] = {}
         self._digests: set[str] = set()
         self._values: dict[FactKey, tuple[str, Source]] = {}
-        self._listings: dict[str, tuple[frozenset[str], Source]] = {}
+        self._listings: dict[str, tuple[dict[str, str], Source]] = {}
         self._probes: dict[str, dict[str, tuple[bool, Source]]] = defaultdict(dict)  # By directory and entry.
         self._role_contents: dict[str, dict[frozenset[str], Source]] = defaultdict(dict)
         self._first_variables: tuple[set[str], Source] | None = None

@@ -91,11 +91,11 @@ def encode_module_entries(name: str, entries: Iterable[str]) -> str:
     )
 
 
-def decode_listing(value: str) -> frozenset[str] | None:
-    """Return the entries' names, or None if the listing was too long to keep them."""
+def decode_listing(value: str) -> dict[str, str] | None:
+    """Return what `list_entries` did, or None if the listing was too long to keep."""
     if value.startswith(HASHED_LISTING_PREFIX):
         return None
-    return frozenset(entry[1:] for entry in value.split("/") if entry)
+    return {entry[1:]: entry[0] for entry in value.split("/") if entry}
 
 
 def _list_names(directory: str) -> list[str]:

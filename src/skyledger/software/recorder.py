@@ -328,7 +328,8 @@ class Recorder:
                 collector.forget_version(path)  # The call itself has changed the ctime.
                 collector.add_contents([path], current_path)
                 if call.kind.operation == "link":
-                    collector.add_fact("link", path)
+                    collector.note_linked_path(path)
+                    collector.note_linked_path(os.path.realpath(path))
             else:
                 collector.add_opaque_path(path, f"the job called {call.kind.name} on it")
         if call.kind.operation == "rename":
