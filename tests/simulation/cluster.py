@@ -70,7 +70,7 @@ class SimulatedCluster:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self.config = settings.build_cluster_config()
-        plan = build_small_plan(settings.plan_seed, settings.exposure_count)
+        plan = build_small_plan(settings.plan_seed, settings.exposure_count, settings.stage_graph)
         self.plan = restrict_plan(plan, settings.site_sets)
         self.has_one_plan = True  # Otherwise `plan` is that of the latest campaign.
         self.monitor = Monitor(self.config)

@@ -19,7 +19,7 @@ from tests.simulation.operations import RandomOperator
 from tests.simulation.overload import Bottleneck, Overload, PowerLoss, run_overload
 from tests.simulation.pipeline import build_conflicting_columns
 from tests.simulation.read_faults import ReadFaults
-from tests.simulation.settings import SITES, Settings
+from tests.simulation.settings import SITES, Settings, StageGraph
 from tests.simulation.successors import RandomSuccession
 from tests.simulation.suspensions import inject_suspensions, run_random_restore
 
@@ -38,6 +38,8 @@ MAX_LOGGED_ROW_BYTES = (0, 0, 300, 64 << 10)  # All, some or no rows go to the s
 # From this seed, the sites and the stages vary too. Tests and the journal name earlier seeds' schedules.
 FIRST_SHAPED_SEED = 1_000_000
 SITE_COUNTS = (3, 3, 3, 4, 5)
+# The last pair exposes any code that still takes a name for a dimension.
+STAGE_NAMES = (("image", "patch"), ("calibrate", "measure"), ("patch", "image"))
 OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
 
@@ -112,7 +114,12 @@ def _draw_shape(settings: Settings) -> Settings:
     further_shares = random.choices((0, 0.2, 1), k=random.choice(SITE_COUNTS) - len(SITES))
     shares = (*settings.shares, *(share * max(settings.shares) for share in further_shares))
     max_flat_files = Random(f"flat-files-{settings.seed}").choice((0, 10, MAX_FLAT_FILES))
-    return replace(settings, shares=shares, max_flat_files=max_flat_files)
+    stage_graph = StageGraph(
+        names=random.choice(STAGE_NAMES),
+        inputs=random.choice((("image",), ("mask", "image"))),
+        publish=random.choice((("coadd", "catalog"), ("weights", "coadd", "catalog"))),
+    )
+    return replace(settings, shares=shares, stage_graph=stage_graph, max_flat_files=max_flat_files)
 
 
 def run_seed(seed: int) -> SimulatedCluster:

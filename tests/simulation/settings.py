@@ -16,6 +16,7 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.synthetic import generate_exposures
 from skyledger.raft.group import Limits, RaftGroup
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.directory import MAX_FLAT_FILES
 from skyledger.worker.row_replication import MAX_LOGGED_ROW_BYTES
 from tests.simulation import pipeline
@@ -66,6 +67,28 @@ ASSUMED_MODULES = ("skyledger.blobs.", "skyledger.registry.stalls.")
 
 
 @dataclass(frozen=True)
+class StageGraph:
+    names: tuple[str, str] = ("image", "patch")
+    inputs: tuple[str, ...] = pipeline.PIPELINE.patch.inputs
+    publish: tuple[str, ...] = pipeline.PIPELINE.patch.publish
+
+    def build_pipeline(self) -> PipelineSpec:
+        spec, replace_fields = resolve_pipeline(pipeline.PIPELINE), msgspec.structs.replace
+        first, second = spec.stage_table
+        return replace_fields(
+            spec,
+            patch=replace_fields(spec.patch, inputs=self.inputs, publish=self.publish),
+            stage_table=(
+                replace_fields(first, name=self.names[0]),
+                replace_fields(second, name=self.names[1], sources=self.names[:1]),
+            ),
+        )
+
+
+DEFAULT_STAGE_GRAPH = StageGraph()
+
+
+@dataclass(frozen=True)
 class Settings:
     seed: int = 0
     registry_count: int = 3  # The counts are per site.
@@ -74,6 +97,7 @@ class Settings:
     slot_count: int = 2
     plan_seed: int = 0
     exposure_count: int = SMALL_EXPOSURE_COUNT
+    stage_graph: StageGraph = DEFAULT_STAGE_GRAPH
     liveness_timeout_s: float = 180.0
     policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
     shares: tuple[float, ...] = (40, 35, 25)  # One for each site.
@@ -121,14 +145,14 @@ def _describe_exposures(plan_seed: int, count: int) -> SyntheticExposures:
 
 
 @functools.cache
-def build_small_plan(plan_seed: int, exposure_count: int = SMALL_EXPOSURE_COUNT) -> Plan:
+def build_small_plan(
+    plan_seed: int, exposure_count: int = SMALL_EXPOSURE_COUNT, stage_graph: StageGraph = DEFAULT_STAGE_GRAPH
+) -> Plan:
     """Return a strip of about seven shards or more, observed by a camera with two detectors."""
     square = np.array([(-0.15, -0.15), (0.15, -0.15), (0.15, 0.15), (-0.15, 0.15)])
     corners = np.radians([square + np.array([offset, 0]) for offset in (-0.16, 0.16)]).astype(np.float32)
     exposures = generate_exposures(_describe_exposures(plan_seed, exposure_count))
-    return assemble_plan(
-        exposures, Camera("pair", ("0", "1"), corners), SKY, resolve_pipeline(pipeline.PIPELINE)
-    )
+    return assemble_plan(exposures, Camera("pair", ("0", "1"), corners), SKY, stage_graph.build_pipeline())
 
 
 @functools.cache

@@ -29,7 +29,7 @@ def build_variant_plan(
     cluster: SimulatedCluster, omitted: Collection[int] = (), image_code: str = "a", patch_code: str = "a"
 ) -> Plan:
     """Return the plan without the exposures at the indexes `omitted`, and with these stage digests."""
-    base = build_small_plan(cluster.settings.plan_seed)
+    base = build_small_plan(cluster.settings.plan_seed, stage_graph=cluster.settings.stage_graph)
     pipeline = replace(
         base.pipeline,
         image=replace(base.pipeline.image, code_digest=image_code),

@@ -84,6 +84,8 @@ def find_invalid_jobs(graph: BlockGraph, job_sets: Sequence[JobSet]) -> str | No
 
 
 def _find_pipeline_conflict(campaign: Campaign, pipeline: PipelineSpec) -> str | None:
+    if pipeline.stage_table != campaign.graph.stages:
+        return f"the plan fixes the stages as {list(campaign.graph.stage_blocks)}"
     expected_names = _collect_output_names(campaign.spec.pipeline)
     for key, names in _collect_output_names(pipeline).items():
         if names != expected_names[key]:

@@ -22,6 +22,7 @@ from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
 from skyledger.plan.survey import load_campaign_survey
 from skyledger.plan.tables.exposure_table import Survey
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Stage
 from skyledger.system.errors import InputError
 
 
@@ -57,7 +58,7 @@ def assemble_plan(
     limits.SHARDS.check_count(len(shards))
     first_cells = np.searchsorted(cells, shards.compute_cell_ranges(extent_order)[0])
     limits.SHARD_INPUTS.check_count(np.add.reduceat(job_counts, first_cells).max() * patches_per_image)
-    graph = _build_graph(scan, shards, exposures, sky.patch_order, extent_order)
+    graph = _build_graph(scan, shards, exposures, pipeline.stage_table, sky.patch_order, extent_order)
     limits.BLOCK_JOBS.check_count(max(graph.job_counts))
     return Plan(graph, pipeline, sky.patch_order, camera, exposures, shards, scan.patches)
 
@@ -84,7 +85,12 @@ def _estimate_job_counts(scan: ScanResult, cells: IntArray, extent_order: int) -
 
 
 def _build_graph(
-    scan: ScanResult, shards: Shards, exposures: Exposures, patch_order: int, extent_order: int
+    scan: ScanResult,
+    shards: Shards,
+    exposures: Exposures,
+    stages: tuple[Stage, ...],
+    patch_order: int,
+    extent_order: int,
 ) -> BlockGraph:
     image_counts: Counter[tuple[tuple[int, ...], int]] = Counter()
     extent_readers = shards.find_readers(scan.list_extents(), extent_order)
@@ -99,6 +105,7 @@ def _build_graph(
         readers=no_readers + [readers for readers, _ in blocks],
         site_sets=list(exposures.site_sets),
         site_set_indexes=[site_code for _, site_code in blocks] if exposures.site_sets else [],
+        stages=stages,
     )
 
 

@@ -4,9 +4,10 @@ import itertools
 from array import array
 from collections.abc import Iterable
 from functools import cached_property
+from typing import Annotated
 
-from skyledger.specs.stages import SHORTHAND_STAGES, Dimension, Stage
-from skyledger.specs.stored import StoredMap
+from skyledger.specs.stages import SHORTHAND_STAGES, Dimension, Stage, check_stage_table
+from skyledger.specs.stored import AddedIn, StoredMap
 
 
 class BlockGraph(StoredMap, frozen=True, dict=True):
@@ -22,9 +23,11 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     # From `exposures.readable_at`. Both are empty if every site can read every raw image.
     site_sets: list[tuple[str, ...]] = []
     site_set_indexes: list[int] = []  # For each image block, the sites that can read its raw images.
+    stages: Annotated[tuple[Stage, ...], AddedIn(5)] = SHORTHAND_STAGES  # The pipeline's `stage_table`.
 
     def __post_init__(self) -> None:
         """Runs on decoding too, so that `can_run` cannot raise while the ledger applies an entry."""
+        check_stage_table(self.stages)
         indexes = self.site_set_indexes
         expected_count = self.block_count - self.shard_count if self.site_sets else 0
         if len(indexes) != expected_count or not all(0 <= index < len(self.site_sets) for index in indexes):
@@ -37,10 +40,6 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     @property
     def block_count(self) -> int:
         return len(self.job_counts)
-
-    @property
-    def stages(self) -> tuple[Stage, ...]:
-        return SHORTHAND_STAGES
 
     @cached_property
     def stage_blocks(self) -> dict[str, range]:

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta
 
-from skyledger.specs.stages import SHORTHAND_STAGES, Stage
+from skyledger.specs.stages import SHORTHAND_STAGES, Stage, check_stage_table
 from skyledger.specs.stored import AddedIn, StoredMap
 
 AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
@@ -181,8 +181,11 @@ class PipelineSpec(StoredMap, frozen=True):
     imported_modules: Annotated[tuple[str, ...], AddedIn(2)] = ()  # More modules that `code_digest` covers.
     # The encoded `software.records.Record` of the pipeline's own files, as the submitter had them.
     submitted_files: Annotated[bytes, AddedIn(5)] = b""
+    # Names the two stages above. Read them through `stages`.
+    stage_table: Annotated[tuple[Stage, ...], AddedIn(5)] = SHORTHAND_STAGES
 
     def __post_init__(self) -> None:
+        check_stage_table(self.stage_table)
         for path in map(PurePosixPath, self.list_files()):
             if path.is_absolute() or ".." in path.parts:
                 raise ValueError(f"files: {str(path)!r} must be a relative path without '..'")
@@ -191,10 +194,6 @@ class PipelineSpec(StoredMap, frozen=True):
     def has_records(self) -> bool:
         """False if an earlier build submitted it, whose results have no record of what they read."""
         return self.code_digest_version >= 5
-
-    @property
-    def stage_table(self) -> tuple[Stage, ...]:
-        return SHORTHAND_STAGES
 
     @property
     def stages(self) -> dict[str, StageSpec]:

@@ -27,6 +27,7 @@ _IGNORED_FIELDS = frozenset(
         "submitted_files",
         "image",
         "patch",
+        "stage_table",
         *_LIMIT_FIELDS,
         *_DIGEST_FIELDS,
     )
@@ -107,6 +108,8 @@ class ReuseSpec(StoredMap, frozen=True):
         A pipeline with an earlier `code_digest_version` ignores the version and the order of tables, so that
         its release still verifies.
         """
+        if origin.pipeline.stage_table != pipeline.stage_table:
+            return ["stages"]
         is_strict, version = pipeline.code_digest_version >= 3, origin.pipeline.version
         settings, earlier = (_encode_settings(item, stage, is_strict) for item in (pipeline, origin.pipeline))
         spec, earlier_spec = pipeline.stages[stage], origin.pipeline.stages[stage]

@@ -1,6 +1,7 @@
 """The table of stages: the shape of a pipeline's graph, without its code or settings."""
 
 import enum
+from collections.abc import Sequence
 
 from skyledger.specs.stored import StoredMap
 
@@ -34,3 +35,12 @@ class Stage(StoredMap, frozen=True):
 
 # `[pipeline.image]` and `[pipeline.patch]`.
 SHORTHAND_STAGES = (Stage(0, "image", Dimension.DETECTOR), Stage(1, "patch", Dimension.PATCH, ("image",)))
+
+
+def check_stage_table(stages: Sequence[Stage]) -> None:
+    """Raise `ValueError` unless this build can plan and run `stages`."""
+    shape = [(stage.index, stage.dimension, stage.sources) for stage in stages]
+    first_names = tuple(stage.name for stage in stages[:1])
+    is_supported = shape == [(0, Dimension.DETECTOR, ()), (1, Dimension.PATCH, first_names)]
+    if not is_supported or len({stage.name for stage in stages}) != len(stages):
+        raise ValueError("stages must be a detector stage, and a patch stage of another name that reads it")

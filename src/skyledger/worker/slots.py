@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing, nullcontext
 from copy import copy
@@ -99,7 +99,7 @@ class SlotPool:
         self._has_results = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
         self._reservations = AsyncExitStack()  # The outbox capacity for the outputs in `_unchecked`.
-        self._last_job_seconds = {"image": 0.0, "patch": 0.0}
+        self._last_job_seconds = defaultdict[str, float](float)  # By stage.
 
     @property
     def queue_length(self) -> int:

@@ -51,7 +51,8 @@ class SchemaProposer:
     def _awaits_inheritance(self, campaign: SiteCampaign, schema: CatalogSchema) -> bool:
         """R17.5: a `schema` that no source has must not be fixed while a site may still reuse a leaf."""
         ledger, reuse = campaign.ledger, campaign.ledger.spec.reuse
-        if reuse is None or not reuse.list_reusable_versions(ledger.pipeline, "patch"):
+        stage = next(stage.name for stage in ledger.graph.stages if stage.has_catalog)
+        if reuse is None or not reuse.list_reusable_versions(ledger.pipeline, stage):
             return False
         if ledger.awaits_supersession:  # No further shard will be matched.
             return False
