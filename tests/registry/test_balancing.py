@@ -61,6 +61,22 @@ def test_takeover_extends_each_survivors_region_in_proportion():
     assert len(list_shards(moves, LYRA)) == pytest.approx(25 * 40 / 75, abs=1)
 
 
+def test_first_split_among_ten_sites_follows_the_shares():
+    shares = {f"site{index}": share for index, share in enumerate((30, 20, 14, 10, 8, 6, 4, 4, 2, 2))}
+    owners = assign_blocks(GRAPH, shares)
+    assert {site: owners[:100].count(site) for site in shares} == pytest.approx(shares, abs=1)
+
+
+def test_takeover_is_divided_among_three_survivors():
+    balancer, _ = build_balancer(lyra=40, westhaven=35, eastgate=5)
+    moves = balancer.plan_takeover(NORTHMOOR)
+    assert sorted(move.block for move in moves) == [
+        index for index, site in enumerate(OWNERS) if site == NORTHMOOR
+    ]
+    shard_counts = [len(list_shards(moves, site)) for site in (LYRA, WESTHAVEN, "eastgate")]
+    assert shard_counts == pytest.approx([50 - 40, 43.75 - 35, 6.25], abs=1)
+
+
 def test_on_demand_takes_nearby_shards_with_their_inputs_only_when_idle():
     assert build_balancer(lyra=40, westhaven=35)[0].plan_demand(NORTHMOOR) == []
     moves = build_balancer(has_runnable_jobs=False, lyra=40, westhaven=35)[0].plan_demand(NORTHMOOR)
