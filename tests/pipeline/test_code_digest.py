@@ -66,6 +66,13 @@ def test_stage_digest_covers_only_the_entry_point(directory):
     assert all(stage != spec.stages[key] for key, stage in pin_pipeline(SPEC, directory).stages.items())
 
 
+def test_fifo_in_the_directory_is_not_opened(directory):
+    """That would wake a process that waits to write to it."""
+    os.mkfifo(directory / "queue")
+    facts = Record.decode(pin_pipeline(SPEC, directory).submitted_files).facts
+    assert facts["omitted", "{pipeline}/queue"] == "not a regular file"
+
+
 def test_argument_that_names_no_file_is_refused(directory):
     (directory / "bin/stack").unlink()
     with pytest.raises(InputError, match=r"pipeline.patch: the argument .*bin/stack' names no file"):

@@ -59,6 +59,11 @@ CHANGES = {
     "isolated-python": ("py:subprocess.run([sys.executable, '-I', '-c', f'import sys; sys.path[:0] = [\"{ROOT}/lib\"]; import colorsys as c; print(hasattr(c, \"x\"))'])", {}, {"lib/colorsys.py": "x = 1"}),
     "own-sitecustomize": ("py:import sitecustomize; print(sitecustomize.x)", {"lib/sitecustomize.py": "x = 1"}, {"lib/sitecustomize.py": "x = 22"}),
     "name-with-invalid-utf8": ("cat $ROOT/$'\\xff'", {"\udcff": "1"}, {"\udcff": "2"}),
+    "created-then-listed": ("mkdir -p $ROOT/overrides; ls $ROOT/overrides", {}, {"overrides/a": ""}),
+    "created-then-imported": ("py:import importlib.util as u; (d := ROOT / 'plugins').mkdir(exist_ok=True); sys.path.append(str(d)); print(bool(u.find_spec('a')))", {}, {"plugins/a.py": ""}),
+    "touched-then-read": ("touch $ROOT/a; cat $ROOT/a", {}, {"a": "2"}),
+    "created-exclusively-then-read": ("py:import contextlib\nwith contextlib.suppress(OSError): (ROOT / 'a').open('x').close()\nprint((ROOT / 'a').read_text())", {}, {"a": "2"}),
+    "linked-then-read": ("ln -s $ROOT/a $ROOT/current 2>/dev/null; cat $ROOT/current", {"a": "1", "b": "2"}, {"current": "->b"}),
     "default-then-replaced": ("[ -e $ROOT/flat ] || echo 1 > $ROOT/flat; cat $ROOT/flat", {}, {"flat": "2"}),
 }
 
@@ -75,7 +80,7 @@ IRRELEVANT_CHANGES = {
     "parent-in-code": ("py:root = str(ROOT) + '_'", {"data/ledger": "1"}, {"data/ledger": "22"}),
     "generated-header": ("cat <(echo A=1) $ROOT/template > step; sh step", STEPS | {"template": "true"}, OUTDATED),
     "created-output-directory": ("mkdir -p $ROOT/qa/a; echo 1 > $ROOT/qa/a/$1", {}, {"qa/a/3": "1"}),
-    "shared-temporary-directory": ("d=$(mktemp -d -p $ROOT); echo 1 > $d/a; cat $d/a; rm -r $d", {}, {}),
+    "shared-temporary-directory": ("d=$(mktemp -d -p $ROOT); echo 1 > $d/a; cat $d/a; ls $d; rm -r $d", {}, {}),
     "successor-file": ("py:import fit; from importlib.metadata import entry_points as e; e()", {"pipeline/fit.py": ""}, {"pipeline/dr1b.toml": "", "pipeline/out/a": ""}),
     "other-library": ("py:import fit", {"lib/fit.py": "", "lib/stack.py": "1"}, {"lib/stack.py": "2", "lib/stack-2.dist-info/RECORD": ""}),
     "equal-reinstallation": ("py:import gains; gains.read_all()", GAINS, GAINS),

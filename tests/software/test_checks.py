@@ -47,6 +47,16 @@ def test_another_process_finds_a_digest_unless_the_table_is_damaged_or_not_priva
     assert FileHasher().hash_file(str(path)) == expected
 
 
+def test_digest_of_a_file_without_a_ctime_is_shared_only_within_a_session(tmp_path, monkeypatch):
+    """Two builds of an image may have equal inodes and times, and be mounted as one device in turn."""
+    (path := tmp_path / "flat").write_text("1")
+    monkeypatch.setattr(digests, "get_file_version", lambda _: (1, 1, 0, 0))
+    FileHasher().hash_file(str(path))
+    assert FileHasher().find_digest(path.stat())
+    monkeypatch.setattr(digests, "_identify_session", lambda: "another")
+    assert FileHasher().find_digest(path.stat()) is None
+
+
 def test_recently_written_file_is_not_cached_and_is_hashed_again_by_the_check(tmp_path, monkeypatch):
     """A second write within one tick of the filesystem's clock leaves the version as it is."""
     monkeypatch.setattr(digests, "TIMESTAMP_RESOLUTION_NS", 10**12)

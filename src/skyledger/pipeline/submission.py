@@ -79,6 +79,8 @@ class _DirectoryWalk:
             return self._add_directory(name, path, ancestors)
         if path.resolve() in self._campaign_paths or _is_own_output(status := path.stat()):
             return "not part of the pipeline"
+        if not path.is_file():
+            return "not a regular file"
         if not self._is_exhaustive:
             if name.endswith(_LOG_SUFFIXES):
                 return "a log"

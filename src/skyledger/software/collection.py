@@ -30,6 +30,7 @@ class FactCollector:
         self._changed_names: set[str] = set()
         self._writable_paths: set[str] = set()  # Existing files that the attempt has opened for writing.
         self._linked_paths: set[str] = set()
+        self._created_paths: set[str] = set()  # An existing file or link would have stayed as it was.
         self._modified_directories: set[str] = set()
         self._roles: dict[str, str] = {}
 
@@ -115,6 +116,12 @@ class FactCollector:
         self._selector.add_written_path(path)
         self.forget_version(path)
 
+    def note_created_path(self, path: str) -> None:
+        """Unlike a truncation, the call has depended on the absence of `path`."""
+        self.note_written_path(path)
+        if len(self._created_paths) < MAX_FACT_COUNT:
+            self._created_paths.add(path)
+
     def forget_version(self, path: str) -> None:
         """The attempt itself has changed the file's version."""
         self._read_files.pop(path, None)
@@ -131,6 +138,7 @@ class FactCollector:
                 self._facts["role", name] = f"{role} {package}{file_name}"
         self._facts |= {("unchecked", pattern): "" for pattern in self._selector.used_patterns}
         self._selector.used_patterns.clear()
+        self._selector.revisited_paths.clear()
         return Observation(self._facts, self._read_files, frozenset(self._changed_names), open_paths)
 
     def _settle_writable_paths(self) -> None:
@@ -163,20 +171,28 @@ class FactCollector:
             self._facts.pop(("size", name), None)
             if not (exists := os.path.lexists(path)):
                 removed_names.add(name)
-            if self._facts.get(("type", name)) == ABSENT:
+            is_revisited = exists and path in self._created_paths and path in self._selector.revisited_paths
+            if is_revisited or self._facts.get(("type", name)) == ABSENT:
                 for aspect in ("type", "link"):
                     self._facts.pop((aspect, name), None)
                 if exists or not self._selector.is_temporary(path):
-                    for aspect in ("type", "content") if os.path.isfile(path) else ("type",):
-                        self.add_fact(aspect, path)
+                    self._add_final_state(path)
                 if exists and is_own_name(name):
                     self._facts["written", name] = ""
-        if removed_names:  # What the attempt missed in its own temporary directory is no fact.
+        if removed_names:  # The entries of the attempt's own temporary directory are no facts.
             self._facts = {
-                key: value
-                for key, value in self._facts.items()
-                if key[1] in removed_names or not _has_ancestor(key[1], removed_names) or key[0] == "content"
+                (aspect, name): value
+                for (aspect, name), value in self._facts.items()
+                if aspect == "content"
+                or not _has_ancestor(f"{name}/" if aspect == "names" else name, removed_names)
             }
+
+    def _add_final_state(self, path: str) -> None:
+        self.add_fact("type", path)
+        if os.path.islink(path):
+            self.add_fact("link", path)
+        if os.path.isfile(path):
+            self.add_fact("content", path)
 
 
 def _has_ancestor(name: str, directories: set[str]) -> bool:

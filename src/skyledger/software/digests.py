@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import hashlib
 import os
 import stat
@@ -95,7 +96,7 @@ class FileHasher:
 
     def find_digest(self, status: os.stat_result, offset: int = 0) -> HashedFile | None:
         version = get_file_version(status)
-        digest = self.table.read_value((status.st_dev, version, offset))
+        digest = self.table.read_value(_build_key(status, offset))
         return HashedFile(digest.hex(), status.st_dev, version, True) if digest else None
 
     def _read_file(self, descriptor: int, status: os.stat_result, offset: int) -> HashedFile:
@@ -107,8 +108,22 @@ class FileHasher:
         for position in range(offset, status.st_size, _READ_BYTES):
             digest.update(_read_exactly(descriptor, min(_READ_BYTES, status.st_size - position), position))
         if is_settled := is_settled and get_file_version(os.fstat(descriptor)) == version:
-            self.table.write_value((status.st_dev, version, offset), digest.digest())
+            self.table.write_value(_build_key(status, offset), digest.digest())
         return HashedFile(digest.hexdigest(), status.st_dev, version, is_settled)
+
+
+def _build_key(status: os.stat_result, offset: int) -> object:
+    """squashfs reports its mtime as the ctime, so two images, mounted in turn, can have equal versions."""
+    *_, modified_at_ns, changed_at_ns = version = get_file_version(status)
+    may_lack_ctime = changed_at_ns == modified_at_ns and not changed_at_ns % 10**9
+    return status.st_dev, version, offset, may_lack_ctime and _identify_session()
+
+
+@functools.cache
+def _identify_session() -> object:
+    """The start time of its leader tells the sessions of two PID namespaces apart."""
+    session_id = os.getsid(0)
+    return session_id, read_proc_file(f"/proc/{session_id or 1}/stat").rpartition(b")")[2].split()[19:20]
 
 
 def _read_exactly(descriptor: int, byte_count: int, position: int) -> bytes:

@@ -25,6 +25,7 @@ class PathSelector:
 
     def __init__(self, context: Context, private_directories: Iterable[str]) -> None:
         self.used_patterns: set[str] = set()  # The entries of `unchecked_inputs` that have omitted a fact.
+        self.revisited_paths: set[str] = set()  # Written paths that the attempt has named again.
         self._context = context
         directories = _add_real_paths(private_directories)
         self._private_prefixes = tuple(path if path.endswith("-") else f"{path}/" for path in directories)
@@ -75,9 +76,16 @@ class PathSelector:
         for _ in range(MAX_LINK_COUNT):
             if not (private_root := self._find_private_root(path)):
                 return "" if KERNEL_PATH.match(path) else path
+            if private_root in self._job_paths:
+                self.revisited_paths.add(private_root)
             if not (path := _follow_first_link(private_root, path)):
                 break
         return ""
+
+    def resolve_directory(self, path: str) -> str:
+        """Like `resolve_path`, but a shared directory is never private: anyone may add entries to it."""
+        is_shared = path in self._written_paths and not self._find_private_root(f"{path}/entry")
+        return path if is_shared and not os.path.islink(path) else self.resolve_path(path)
 
     def select_name(self, path: str) -> str:
         """Return the name of a resolved path in the record, or "" if it is excluded."""

@@ -121,7 +121,7 @@ class Recorder:
     def record_listing(self, tracee: Tracee, descriptor: int) -> None:
         """`readdir` ends with an empty `getdents`, so equal versions at both calls enclose the listing."""
         descriptor_path = tracee.get_descriptor_path(descriptor)
-        path = self._selector.resolve_path(os.readlink(descriptor_path))
+        path = self._selector.resolve_directory(os.readlink(descriptor_path))
         if not path or self._is_in_container(tracee) or self._bytecode.is_in_cache(path):
             return
         if self._collector.get_name(path) and not path.endswith(_DELETED_SUFFIX):
@@ -136,7 +136,7 @@ class Recorder:
         aspect, _, details = message.partition("/")
         if aspect == "module":
             directory, name, entries = details.rsplit("\n", 2)
-            path = self._selector.resolve_path(tracee.qualify_path(directory))
+            path = self._selector.resolve_directory(tracee.qualify_path(directory))
             if path and not self._is_in_container(tracee) and self._collector.get_name(path):
                 value = encode_module_entries(name, entries.split("/"))
                 self._collector.add_fact("module", os.path.join(path, name), value)
@@ -160,7 +160,8 @@ class Recorder:
         elif operation in ("rename", "link") and result == 0:
             self._record_move(call, read_new_path(tracee, call))
         elif operation in ("create", "remove") and result == 0:
-            self._collector.note_written_path(path)
+            is_link = call.kind.name.startswith("symlink")
+            (self._collector.note_created_path if is_link else self._collector.note_written_path)(path)
         else:
             if (path := self._selector.resolve_path(path)) and self._collector.get_name(path):
                 self._record_probe(tracee, call, path, result)
@@ -226,7 +227,8 @@ class Recorder:
             ):  # It would have read an existing one.
                 collector.add_fact("type", path, ABSENT)
             collector.note_written_path(real_path)
-            return collector.note_written_path(path)
+            is_created = call.creates_file or flags & os.O_EXCL
+            return (collector.note_created_path if is_created else collector.note_written_path)(path)
         else:
             if flags & os.O_ACCMODE != os.O_RDONLY:
                 collector.note_writable_path(path)
