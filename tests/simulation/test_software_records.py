@@ -325,11 +325,11 @@ def test_unobserved_results_refuse_a_release_unless_an_earlier_build_submitted_t
 @simulate_cluster(**ONLY_LYRA | {"slot_count": 1})
 async def test_site_with_too_many_records_gets_summaries_that_still_show_a_conflict(cluster):
     def describe_job(worker):
-        is_late = len(job_numbers) > 40
+        is_late = len(job_numbers) > 20 and len(job_numbers) % 2
         job_numbers.append(len(job_numbers))
         return {
             ("content", f"/raw/{job_numbers[-1]}"): "0",
-            ("content", "/bin/fit"): str(is_late),
+            ("content", "/bin/fit"): str(bool(is_late)),
             ("role", "/bin/fit"): "program fit",
         }
 
