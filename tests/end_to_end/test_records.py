@@ -113,7 +113,7 @@ def test_records_are_exported_verified_and_traced(root):
             f"{hashlib.sha256(path.read_bytes()).hexdigest()}  {path.relative_to(copy)}\n" for path in files
         ]
         (copy / "SHA256SUMS").write_text("".join(lines))
-        assert records[0].name in run_command("verify", copy, expected_exit_code=4).stdout
+        assert records[0].name in run_command("verify", copy, expected_exit_code=1).stdout
 
 
 def test_successor_reruns_only_the_readers_of_a_changed_file(root):

@@ -21,6 +21,11 @@ from skyledger.testbed.ports import reserve_address
 from tests.end_to_end.commands import runs_cluster
 from tests.golden.files import RELEASE_DIRECTORIES, extract_cluster, format_test_id, link_cluster
 
+# What the changelog gives for results from before cluster version 5.
+ACCEPTED_IMAGE_STAGE = (
+    '[pipeline]\nreuse_environments = ["unobserved"]\n[pipeline.image]\nreuse_versions = ["1"]'
+)
+
 
 @pytest.fixture
 def run_json(run_command):
@@ -121,6 +126,7 @@ def check_campaign_keeps_its_done_jobs(directory, run_json):
     run_json("release", "export", "--output=dr2")
     assert run_json("verify", "dr2", "--processes=1")["summary"]["format"] == "skyledger.release.v5"
     rows = read_manifest_rows(directory / "dr2")
+    assert "count as unobserved" in (directory / "dr2/software.json").read_text()
     done_jobs = json.loads((directory / "done-jobs.json").read_text())
     assert not all(job["is_accepted"] for job in done_jobs)
     for job in done_jobs:
@@ -151,7 +157,7 @@ def check_new_successor_outlives_its_sources(directory, run_json):
         .read_text()
         .replace('"dr2"', '"dr3"')
         .replace('"dr1"', '"dr2"')
-        .replace("[pipeline.image]", '[pipeline]\nreuse_environments = ["unrecorded"]\n[pipeline.image]')
+        .replace("[pipeline.image]", ACCEPTED_IMAGE_STAGE)
     )
     run_json("submit", "dr3.toml")
     run_json("release", "publish", "--wait", "--timeout=120")
@@ -175,14 +181,14 @@ def check_successor_reuses_the_release(directory, run_json):
         (directory / "dr1.toml")
         .read_text()
         .replace('name = "dr1"', 'name = "dr3"\nreuse_from = "dr1"')
-        .replace("[pipeline.image]", '[pipeline]\nreuse_environments = ["unrecorded"]\n[pipeline.image]')
+        .replace("[pipeline.image]", ACCEPTED_IMAGE_STAGE)
         .replace("[pipeline.patch]", '[pipeline.patch]\nreuse_versions = ["1"]')
         .replace(
             'camera.name = "lsstcam"',
             'camera = { path = "camera.csv", angle_unit = "rad", parity = "x_east" }',
         )
     )
-    assert run_json("submit", "dr3.toml", "--dry-run")["stages"]["image"]["reused_job_count"] == 3 * 189
+    assert run_json("submit", "dr3.toml", "--dry-run")["stages"]["image"]["reused_job_count"] == 3 * 188
     assert run_json("submit", "dr3.toml") == run_json("submit", "dr3.toml", "--supersede")
     assert "is a source of" in run_json("campaign", "prune", "dr1", expected_exit_code=2)["error"]
     run_json("release", "publish", "--wait", "--timeout=120")

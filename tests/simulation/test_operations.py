@@ -147,7 +147,12 @@ async def test_a_cancellation_deletes_only_that_campaigns_files(cluster: Simulat
     remaining = [
         file for file in files.containers if file.campaign == "dr2" and files.list_intact_stores(file)
     ]
-    assert remaining == [cluster.monitor.ledger.facts["dr2"].spec.plan]
+    records = {
+        use.record
+        for site in SITES
+        for use in cluster.find_leader(site).node.registry.campaigns["dr2"].state.software.uses
+    }
+    assert set(remaining) == {cluster.monitor.ledger.facts["dr2"].spec.plan, *records}
     assert await publish_release(operator, CAMPAIGN) == first_release
     check_accepted_manifests(files, cluster.monitor.ledger.facts[CAMPAIGN], cluster.plan)
 
