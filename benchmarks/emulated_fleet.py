@@ -34,7 +34,7 @@ class EmulatedWorker:
     def __init__(self, name: str, front_end: DirectNetwork, duration_path: str, tasks: asyncio.TaskGroup):
         self._front_end, self._duration_path, self._tasks = front_end, duration_path, tasks
         self._poller = Poller(front_end)
-        self._state = work.PollRequest(name, 0, 1, None, (), (), (), machine=name[:-2], environments=("", ""))
+        self._state = work.PollRequest(name, 0, 1, None, (), (), (), machine=name[:-2])
         self._held: dict[int, work.HeldLease] = {}
         self._finish_times: dict[int, float] = {}  # By lease, until its report is answered.
         self._samples: list[work.DurationSample] = []

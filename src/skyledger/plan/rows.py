@@ -1,7 +1,7 @@
 """The rows of the exposure table that jobs can read, compressed in chunks that are decoded on demand."""
 
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
@@ -38,18 +38,6 @@ class ExposureRows:
         if not self.names:
             return np.zeros(len(detector), np.uint64)
         return self._row_hashes[self._locate_rows(exposure_index, detector)]
-
-    def find_text_columns(self, names: Sequence[str], predicate: Callable[[str], bool]) -> list[str]:
-        """Return those of `names` with a text value that satisfies `predicate`."""
-        remaining, chunk = list(names), 0
-        while remaining and chunk < len(self.chunk_offsets) - 1:
-            columns, chunk = self._decode_chunk(chunk), chunk + 1
-            remaining = [
-                name
-                for name in remaining
-                if not any(isinstance(value, str) and predicate(value) for value in columns[name])
-            ]
-        return [name for name in names if name not in remaining]
 
     def select_rows(
         self, exposure_index: IntArray, detector: NDArray[np.int16]

@@ -130,7 +130,6 @@ class PollRequest(Message, frozen=True):
     remaining_s: float | None = None  # The time until the worker's time limit, if it has one.
     is_draining: bool = False  # The worker was told to stop, so its loss says nothing about its jobs.
     backlog: Backlog | None = None
-    environments: tuple[str, ...] = ()  # Unused since version 5.
     file_check: FileCheckState | None = None  # The latest check that the worker has received.
     excluded_probe_ids: tuple[int, ...] = ()  # The latest probe leases whose job raised `ExcludeJob`.
     record_check: RecordCheckState | None = None  # The latest check that the worker has received.

@@ -11,7 +11,6 @@ from pyroaring import BitMap
 
 from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE, Failure
 from skyledger.registry.progress import BlockProgress
-from skyledger.specs.pipeline import UNCOVERED_CODE_MESSAGE
 from skyledger.specs.stored import StoredArray
 
 MAX_CAUSES = 32
@@ -26,7 +25,6 @@ _INFRASTRUCTURE_MESSAGES = (
     LOSS_MESSAGE,
     HUNG_STORAGE_MESSAGE,
     BLOCKED_PROCESS_MESSAGE,
-    UNCOVERED_CODE_MESSAGE,
     *map(os.strerror, _STORAGE_ERRNOS + _NETWORK_ERRNOS),
 )
 # Libraries that replace the system's message with their own.

@@ -23,7 +23,6 @@ UNOBSERVED_ENVIRONMENT = "unobserved"  # In `reuse_environments`, stands for all
 # In code digest version 4, this many final digits of an environment digest depend only on its software.
 SOFTWARE_DIGEST_LENGTH = 16
 CHANGED_ENVIRONMENT = "changed"  # Recorded if a library's data file changed around a job's attempt.
-UNCOVERED_CODE_MESSAGE = "which code_digest does not cover"  # In a failure that is not the fault of one job.
 _OUTPUT_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,63}")
 _FILE_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,127}")
 _CATALOG_TYPES = "bool|string|float32|float64|int8|int16|int32|int64|uint8|uint16|uint32|uint64"

@@ -23,7 +23,6 @@ _get_profile = attrgetter(
     "problem",
     "campaign",
     "pipeline_version",
-    "environments",
     "file_check",
     "record_check",
 )
