@@ -29,22 +29,26 @@ def run(job):
 """
 
 
+def write_files(root):
+    files = {
+        "pipeline/image_stage.py": IMAGE_SOURCE,
+        "pipeline/image_helper.py": 'OFFSET = b"0"',
+        "pipeline/patch_stage.py": PATCH_SOURCE,
+        "pipeline/zero_point.txt": "28.0",
+        "pipeline/visits.csv": "visit,ra,dec,band\n1,150,2,g\n2,151,2,r\n",
+        "raw/raw-1": "first",
+        "raw/raw-2": "second",
+    }
+    for name, text in files.items():
+        (root / name).parent.mkdir(exist_ok=True)
+        (root / name).write_text(text)
+
+
 @pytest.fixture
 def root(tmp_path, monkeypatch):
     monkeypatch.setenv("ARCHIVE_PASSWORD", SECRET)
     with start_cluster(tmp_path, ["lyra"]):
-        (tmp_path / "raw").mkdir()
-        files = {
-            "pipeline/image_stage.py": IMAGE_SOURCE,
-            "pipeline/image_helper.py": 'OFFSET = b"0"',
-            "pipeline/patch_stage.py": PATCH_SOURCE,
-            "pipeline/zero_point.txt": "28.0",
-            "pipeline/visits.csv": "visit,ra,dec,band\n1,150,2,g\n2,151,2,r\n",
-            "raw/raw-1": "first",
-            "raw/raw-2": "second",
-        }
-        for name, text in files.items():
-            (tmp_path / name).write_text(text)
+        write_files(tmp_path)
         yield tmp_path
 
 
@@ -62,7 +66,7 @@ def write_campaign(root, name, reuse_from=None, image=(), **pipeline_keys):
         "name": name,
         "exposures": {"path": "visits.csv"},
         "camera": {"detector_size_deg": [0.03, 0.03]},
-        "shares": {"lyra": 1},
+        "shares": {"lyra": 1, "westhaven": 0, "northmoor": 0},
         "pipeline": pipeline | pipeline_keys,
         **({"reuse_from": reuse_from} if reuse_from else {}),
     }
@@ -164,3 +168,22 @@ def test_unobserved_stage_needs_an_environment(root):
     assert publish_campaign(write_campaign(root, "same", "declared", declared)) == 2
     (root / "pipeline/image_helper.py").write_text('OFFSET = b"10"')
     assert publish_campaign(write_campaign(root, "edited", "same", declared)) == 0
+
+
+def test_results_that_shared_module_state_are_not_reused_without_the_key(root):
+    publish_campaign(write_campaign(root, "first", image={"shares_module_state": True}))
+    path = write_campaign(root, "isolated", "first")
+    assert (
+        "2 run because the stage differs in shares_module_state"
+        in run_command("submit", path, "--dry-run").stdout
+    )
+    assert publish_campaign(path) == 0
+
+
+def test_run_publishes_unobserved_results_with_a_warning(tmp_path):
+    write_files(tmp_path)
+    path = write_campaign(tmp_path, "first", observe=False)
+    assert "`environment`" in run_command("run", path, "--output", tmp_path / "output").stderr
+    assert (
+        "observe = false" in json.loads((tmp_path / "output/release/software.json").read_text())["notes"][0]
+    )

@@ -24,6 +24,7 @@ READER_METHODS = {
         "link.reserve",
     ),
     "release.index_leaves",
+    "release.list_environments",
 }
 MALFORMED_REQUEST = Raw(b"\xc1")
 

@@ -67,8 +67,7 @@ def run_scenario_file(
         if verify:
             verify_output(report, output_directory)
     paths = OutputPaths(output_directory)
-    for note in decode_software_report({SOFTWARE_PATH: (paths.release / SOFTWARE_PATH).read_bytes()}).notes:
-        print_diagnostic(f"warning: {note}")
+    _print_software_notes(paths.release)
     if verify:
         remove_path(paths.previous_release)
     if as_json:
@@ -86,6 +85,12 @@ def _check_pipeline(scenario: Scenario) -> None:
     directory = Path(scenario.directory)
     pipeline = verify_pipeline(spec, spec.list_permissions(), directory)
     run_coroutine(load_stages(pipeline, spec.stages, directory))
+
+
+def _print_software_notes(release_directory: Path) -> None:
+    documents = {SOFTWARE_PATH: (release_directory / SOFTWARE_PATH).read_bytes()}
+    for note in decode_software_report(documents).notes:
+        print_diagnostic(f"warning: {note}")
 
 
 def _print_summary(report: Report, paths: OutputPaths) -> None:
