@@ -35,7 +35,7 @@ from skyledger.net.tls import Credentials
 from skyledger.net.transport import open_network
 from skyledger.net.validation import Hello
 from skyledger.node.diagnostics import Diagnostics
-from skyledger.node.directory import lock_data_directory
+from skyledger.node.directory import DataDisk, lock_data_directory
 from skyledger.node.discovery import follow_running_cluster
 from skyledger.node.formation import SEED_DIRECTORY, USED_SEED_FILE, Formation, mark_seed_used, read_seed
 from skyledger.node.reloading import ClusterFileWatcher
@@ -309,7 +309,7 @@ def _open_disk(
     cluster: ClusterConfig, cluster_path: Path, name: str, data_directory: Path | None
 ) -> LocalDisk:
     directory = create_directory("--data-directory", data_directory or cluster_path.parent / "data" / name)
-    disk = LocalDisk(directory)
+    disk = DataDisk(directory)
     check_directory(disk, cluster, name)  # Before the lock, which adds a file.
     return disk
 

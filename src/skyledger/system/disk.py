@@ -165,23 +165,23 @@ class LocalDisk:
         self._prefix = f"{root}/"
 
     def open_file(self, path: str, *, create: bool = False) -> File:
-        return LocalFile(os.open(self._prefix + path, os.O_RDWR | (os.O_CREAT if create else 0), 0o640))
+        return LocalFile(os.open(self._get_path(path), os.O_RDWR | (os.O_CREAT if create else 0), 0o640))
 
     def list_directory(self, path: str) -> list[str]:
-        return sorted(os.listdir(self._prefix + path))
+        return sorted(os.listdir(self._get_path(path)))
 
     def make_directory(self, path: str) -> None:
-        os.makedirs(self._prefix + path, exist_ok=True)
+        os.makedirs(self._get_path(path), exist_ok=True)
 
     def sync_directory(self, path: str) -> None:
-        descriptor = os.open(self._prefix + path, os.O_RDONLY)
+        descriptor = os.open(self._get_path(path), os.O_RDONLY)
         try:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
 
     def sync_filesystem(self) -> None:
-        descriptor = os.open(self._prefix, os.O_RDONLY)
+        descriptor = os.open(self._get_path(""), os.O_RDONLY)
         try:
             if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
                 raise OSError(code := ctypes.get_errno(), os.strerror(code), self._prefix)
@@ -189,17 +189,20 @@ class LocalDisk:
             os.close(descriptor)
 
     def rename_file(self, source: str, target: str) -> None:
-        os.replace(self._prefix + source, self._prefix + target)
+        os.replace(self._get_path(source), self._get_path(target))
 
     def remove_file(self, path: str) -> None:
-        Path(self._prefix + path).unlink(missing_ok=True)
+        Path(self._get_path(path)).unlink(missing_ok=True)
 
     def remove_directory(self, path: str) -> None:
-        shutil.rmtree(self._prefix + path)
+        shutil.rmtree(self._get_path(path))
 
     def get_free_bytes(self) -> int | None:
-        usage = shutil.disk_usage(self._prefix)
+        usage = shutil.disk_usage(self._get_path(""))
         return usage.free if usage.total else None
 
     def get_device_id(self) -> int:
-        return Path(self._prefix).stat().st_dev
+        return Path(self._get_path("")).stat().st_dev
+
+    def _get_path(self, path: str) -> str:
+        return self._prefix + path
