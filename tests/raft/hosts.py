@@ -41,6 +41,7 @@ class Host:
         self.fabric = fabric
         self.disk, self.runtime_disk = SimulatedDisk(), SimulatedDisk()
         self.start_count = 0
+        self.incarnation = 0  # In the cluster file.
         self._random = random
         initialize_group(self.disk, GROUP)
         self.start_process()
@@ -69,6 +70,7 @@ class Host:
             runtime_disk=self.runtime_disk,
             random=self._random,
             limits=LIMITS,
+            incarnation=self.incarnation,
         )
 
     async def _run_group(self) -> None:

@@ -159,6 +159,20 @@ async def test_rebooted_site_waits_for_an_unreadable_log_until_that_is_moved_awa
 
 
 @simulate_test
+async def test_learner_keeps_its_incarnation_under_a_newer_cluster_file():
+    """`cluster replace-node` was run, but the machine returned, and no replacement has started."""
+    _, host, _ = hosts = await start_cluster_with_items()
+    host.incarnation, nonce = 1, host.group.nonce
+    with host.disk.fail_reads(ReadFault()):
+        restart_process(host)
+        await wait_until(lambda: is_learner(host), REPAIR_TIMEOUT_S)
+        await asyncio.sleep(3)
+    await wait_for_items(hosts, ITEMS, REPAIR_TIMEOUT_S)
+    await asyncio.sleep(3)
+    assert not host.task.done() and host.group.nonce == nonce
+
+
+@simulate_test
 async def test_learner_acknowledges_no_commit():
     leader, learner, other = await start_cluster_with_items()
     with fail_first_sector(learner):

@@ -91,9 +91,8 @@ class LogStorage:
             self._is_blank = self._directory.is_blank()
             if log.last_frame is None:
                 return RecoveredState(new_nonce)
-            runtime = (
-                self._read_runtime_record()
-            )  # The last call that can fail, so a failure changes no field.
+            # The last call that can fail, so a failure changes no field.
+            runtime = self._read_runtime_record()
             for number, frames in log.segments.items():
                 self._segment_number, self._segment_offset = number, 0
                 for frame in frames:
@@ -116,6 +115,9 @@ class LogStorage:
         """R22: call it if `recover_state` keeps failing. It keeps the own log and the runtime file."""
         with self._lock:
             self._check_open()
+            # R12.6: after a higher incarnation, the peers would reject the own log when it reads again.
+            if runtime := self._read_runtime_record():
+                new_nonce = build_nonce(max(get_incarnation(runtime.nonce), self.min_incarnation), new_nonce)
             self._directory, self._is_blank = create_repair_directory(self._own_directory), True
             return RecoveredState(new_nonce, Status.LEARNER)
 
