@@ -117,6 +117,16 @@ async def test_a_rejoining_site_proposes_nothing_and_reports_the_cause(cluster):
 
 
 @simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
+async def test_a_rejoining_site_answers_no_query_that_it_cannot_mark_as_stale(cluster):
+    """The audit log or the list of campaigns could lack a command that has succeeded at this site."""
+    restart_as_restored(await submit_and_isolate(cluster))
+    await asyncio.sleep(5)
+    operator = cluster.operators[LYRA]
+    for query in (operator.get_records, operator.get_outline, operator.list_campaigns):
+        assert "lyra was restored" in await get_refusal(query)
+
+
+@simulate_cluster(worker_count=0, shares=ONLY_LYRA, policy=Policy(fence_after_s=600))
 async def test_a_node_that_was_down_does_not_end_its_peers_rejoin(cluster):
     unmarked_host, *others = await submit_and_isolate(cluster)
     unmarked_host.kill(reboot=True)

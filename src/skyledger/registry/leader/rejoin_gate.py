@@ -16,16 +16,13 @@ from skyledger.registry.entries import Entry, LedgerDeltaPart, ViewFrozen, ViewU
 
 # The copy of the ledger, the view that `status` serves, and a local pause, which depends on no state.
 _ADMITTED_ENTRIES = (LedgerDelta, LedgerDeltaPart, ViewFrozen, ViewUnfrozen, SitePause)
-# Each query marks its answer as stale, or fails, without a ledger quorum.
+# Only what `status` and the dashboard need, which mark their answers as stale without a ledger quorum.
 _ADMITTED_METHODS = (
     jobs.PAUSE_SITE,
     monitoring.GET_LEDGER_DELTA,
     monitoring.GET_SITE_REPORTS,
     operator.CONFIRM_LEDGER,
-    operator.GET_OUTLINE,
-    operator.GET_RECORDS,
     operator.GET_STATUS,
-    operator.LIST_CAMPAIGNS,
 )
 
 
