@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from skyledger.cli.main import main
 from skyledger.config.cluster import Role, load_cluster, write_cluster
 from skyledger.deploy.backup.archive import ArchiveHeader, write_archive
-from skyledger.deploy.backup.trees import TreeEntry
+from skyledger.deploy.backup.trees import StorageTree, TreeEntry
 from skyledger.node.directory import lock_data_directory
 from skyledger.node.registry import initialize_registry
 from skyledger.node.stamp import build_stamp, check_directory, read_stamp, write_stamp
@@ -155,6 +155,43 @@ def test_damaged_plain_copy_changes_nothing(run_json, tmp_path, path, data, expe
     expected = read_files(tmp_path / "data")
     assert expected_error in run_json("restore", "backup", "--site=lyra", "--replace", expected_exit_code=2)
     assert read_files(tmp_path / "data") == expected and not read_files(tmp_path / "data", is_hidden=True)
+
+
+@pytest.mark.parametrize("group", ["registry", "ledger"])
+def test_backup_refuses_a_log_that_a_restore_would_refuse(run_json, tmp_path, group):
+    (path,) = (tmp_path / "data" / REGISTRY).glob(f"{group}/*.segment")
+    path.write_bytes(b"x" * 100)
+    assert f"damaged {group} log" in run_json("backup", "backup", *NODE_OPTIONS, expected_exit_code=2)
+    assert not (tmp_path / "backup").exists() and path.read_bytes() == b"x" * 100
+
+
+@pytest.mark.parametrize("is_plain_copy", [False, True])
+def test_node_that_stopped_between_the_renames_of_a_repair_is_restored(run_json, tmp_path, is_plain_copy):
+    directory = tmp_path / "data" / REGISTRY
+    expected = read_files(directory / "registry")
+    shutil.copytree(directory / "registry", directory / "registry.repair")
+    (directory / "registry").rename(directory / "registry.unreadable.0")
+    if is_plain_copy:
+        shutil.copytree("data", "backup")
+    else:
+        run_json("backup", "backup", *NODE_OPTIONS)
+    run_json("restore", "backup", *NODE_OPTIONS, "--data-directory=restored")
+    assert read_files(tmp_path / "restored" / REGISTRY / "registry") == expected
+
+
+@pytest.mark.parametrize("entry_count", range(3))
+def test_backup_fails_if_the_storage_is_unmounted_meanwhile(run_json, tmp_path, monkeypatch, entry_count):
+    def read_until_unmount(tree):
+        entries = read_entries(tree)
+        yield from itertools.islice(entries, entry_count)
+        (tmp_path / "storage").rename(tmp_path / "unmounted")
+        (tmp_path / "storage").mkdir()
+        yield from entries
+
+    read_entries = StorageTree.read_entries
+    monkeypatch.setattr(StorageTree, "read_entries", read_until_unmount)
+    assert "may be unmounted" in run_json("backup", "backup", *NODE_OPTIONS, expected_exit_code=1)
+    assert not (tmp_path / "backup/lyra-storage.backup").exists()
 
 
 def test_running_nodes_are_refused(run_json, tmp_path):

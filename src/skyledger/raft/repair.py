@@ -13,9 +13,11 @@ from skyledger.raft.recovery import scan_log
 
 logger = logging.getLogger(__name__)
 
+REPAIR_SUFFIX = ".repair"
+
 
 def get_repair_directory(directory: GroupDirectory) -> GroupDirectory:
-    return GroupDirectory(directory.disk, f"{directory.name}.repair")
+    return GroupDirectory(directory.disk, directory.name + REPAIR_SUFFIX)
 
 
 def create_repair_directory(directory: GroupDirectory) -> GroupDirectory:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from skyledger.config.cluster import ClusterConfig, Node
+from skyledger.config.cluster import ClusterConfig, Node, Role
 from skyledger.deploy.backup.archive import (
     Archive,
     ArchiveHeader,
@@ -15,7 +15,7 @@ from skyledger.deploy.backup.archive import (
     get_archive_path,
     write_archive,
 )
-from skyledger.deploy.backup.nodes import get_storage_url, lock_stopped_nodes, validate_directory
+from skyledger.deploy.backup.nodes import get_storage_url, lock_stopped_nodes, validate_directory, verify_logs
 from skyledger.deploy.backup.trees import StorageTree, read_directory
 from skyledger.protocol.deployment import Stamp
 from skyledger.system.disk import LocalDisk
@@ -49,6 +49,10 @@ def create_backup(
             )
     with lock_stopped_nodes(nodes, data_directory):
         stamps = {node: validate_directory(data_directory / node.name, node) for node in nodes}
+        for node in nodes:
+            if node.role == Role.REGISTRY:  # A restore would refuse the archive.
+                disk = LocalDisk(data_directory / node.name)
+                verify_logs(disk, str(disk.root), "start the node, so that its peers repair it")
         storages = {
             node: _open_storage(url, stamp, node.site)
             for node, stamp in stamps.items()

@@ -12,7 +12,10 @@ from skyledger.node.directory import DirectoryLockedError, lock_data_directory
 from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
 from skyledger.node.stamp import PREPARED_FILE, RESTORE_FILES, STAMP_FILE, decode_stamp
 from skyledger.protocol.deployment import Stamp
-from skyledger.raft.directory import SEGMENT
+from skyledger.raft.directory import MARKER, SEGMENT, GroupDirectory
+from skyledger.raft.recovery import scan_log
+from skyledger.raft.repair import REPAIR_SUFFIX, finish_repair
+from skyledger.system.disk import Disk
 from skyledger.system.errors import InputError, SkyledgerError
 
 
@@ -80,8 +83,27 @@ def validate_directory(directory: Path, node: Node) -> Stamp | None:
         problem = "has a corrupt stamp"
     elif stamp and stamp.node != node.name:
         problem = f"belongs to {stamp.node}"
-    elif missing_groups := [group for group in groups if not any(directory.glob(f"{group}/*.{SEGMENT}"))]:
+    elif missing_groups := [group for group in groups if not _has_log(directory, group)]:
         problem = f"has no log in {missing_groups[0]}/"
     else:
         return stamp
     raise InputError(f"{directory} {problem}; to omit {node.name}, select the other nodes with --node")
+
+
+def verify_logs(disk: Disk, subject: str, remedy: str) -> None:
+    """Require that a registry node's logs are intact. First install a finished repair, as a start would."""
+    for group in (REGISTRY_GROUP, LEDGER_GROUP):
+        finish_repair(directory := GroupDirectory(disk, group))
+        if corruption := scan_log(directory).corruption:
+            raise InputError(
+                f"{subject} has a damaged {group} log: {corruption}; {remedy}, "
+                "or select the other nodes with --node"
+            )
+
+
+def _has_log(directory: Path, group: str) -> bool:
+    """Between the two renames of a repair, only the copy exists."""
+    return (
+        any(directory.glob(f"{group}/*.{SEGMENT}"))
+        or (directory / f"{group}{REPAIR_SUFFIX}" / MARKER).exists()
+    )

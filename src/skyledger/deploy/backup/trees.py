@@ -104,7 +104,9 @@ class StorageTree:
 
     def read_entries(self) -> Iterator[TreeEntry]:
         """The marker comes last, so that no store uses a partial copy. Files may be deleted meanwhile."""
-        for name in sorted(self._blobs.list_names(self._prefix), key=MARKER_NAME.__eq__):
+        if MARKER_NAME not in (names := self._blobs.list_names(self._prefix)):
+            raise self._build_marker_error()
+        for name in sorted(names, key=MARKER_NAME.__eq__):
             yield from self._read_subtree(name)
 
     def add_missing_files(self, entries: Iterable[TreeEntry]) -> int:
@@ -135,8 +137,14 @@ class StorageTree:
             with closing(self._blobs.open_blob(key)) as blob:
                 blob.read(0, 1)  # Only a read tells an empty directory from a file.
                 yield TreeEntry(path, size := blob.get_size(), _read_blob(blob, size, key))
-        except (FileNotFoundError, IsADirectoryError):
+        except IsADirectoryError:
             return
+        except FileNotFoundError:
+            if path == MARKER_NAME or not self.has_marker():  # R16.1: an unmount hides every file.
+                raise self._build_marker_error() from None
+
+    def _build_marker_error(self) -> OSError:
+        return OSError(errno.ENODEV, f"{self.url} has lost its marker, so it may be unmounted")
 
 
 def _read_blob(blob: Blob, size: int, key: str) -> Iterator[bytes]:
