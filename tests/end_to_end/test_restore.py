@@ -33,6 +33,7 @@ image_seconds = 0
 patch_seconds = 0
 """
 ELECTION_WAIT_S = 8
+UNMOUNT_DURATION_S = 12  # Two passes of the scrubber.
 
 
 class Deployment:
@@ -157,6 +158,7 @@ def test_restored_site_elects_no_leader_with_a_lagging_site_and_loses_no_release
     wait_until(lambda: "lyra was restored" in str(deployment.run("status", expected_exit_code=None)))
     time.sleep(ELECTION_WAIT_S)
     assert all(deployment.run("status", f"--site={site}")["stale"] for site in ("lyra", "northmoor"))
+    assert "lyra was restored" in deployment.run("campaign", "list", expected_exit_code=1)["error"]
     deployment.start_hosts([WESTHAVEN_HOST])
     assert deployment.list_releases() == expected
     for name in expected:
@@ -191,6 +193,46 @@ def test_rehearsal_touches_nothing_of_the_cluster_and_is_refused_by_it(deploymen
     wait_until(lambda: deployment.run("status", expected_exit_code=None).get("stale") is False)
     assert deployment.list_releases() == expected
     deployment.run("release", "verify")
+
+
+def test_rehearsal_continues_from_the_newest_backup_even_if_its_site_starts_last(deployment, tmp_path):
+    for hosts in ([WESTHAVEN_HOST], [NORTHMOOR_HOST], LYRA_HOSTS):
+        if hosts is LYRA_HOSTS:
+            deployment.run("site", "drain", "northmoor", "--site=northmoor", "--no-wait", "--reason=latest")
+            deployment.run("site", "resume", "northmoor", "--site=northmoor")
+            wait_until(lambda: "resume" in str(deployment.run("audit")))
+        deployment.stop_hosts(hosts)
+        deployment.run_on_hosts(hosts, "backup", tmp_path / "backup")
+        deployment.start_hosts(hosts)
+    expected = deployment.run("audit")["entries"]
+    deployment.stop_hosts(HOSTS)
+
+    rehearsal = deployment.copy_configuration(tmp_path / "rehearsal", f"file://{tmp_path}/storage")
+    rehearsal.run("cluster", "init")
+    rehearsal.run_on_hosts(HOSTS, "restore", tmp_path / "backup", "--new-identity")
+    rehearsal.run_on_hosts([WESTHAVEN_HOST, NORTHMOOR_HOST], "up")
+    report = rehearsal.run("cluster", "check", "--wait-seconds=15", "--samples=0", expected_exit_code=1)
+    assert "the ledger has no quorum, and waits for lyra-registry-0" in str(report["problems"])
+    rehearsal.start_hosts(LYRA_HOSTS)
+    assert rehearsal.run("audit", "--site=westhaven")["entries"][: len(expected)] == expected
+
+
+def test_site_resumes_after_its_directories_were_unmounted_and_mounted_again(deployment):
+    """A rename stands in for a lazy unmount."""
+    expected = deployment.list_releases("westhaven")
+    directories = sorted((deployment.directory / WESTHAVEN_HOST).glob("westhaven-*-?"))
+    for directory in directories:
+        directory.rename(directory.with_suffix(".unmounted"))
+        directory.mkdir(exist_ok=True)
+    time.sleep(UNMOUNT_DURATION_S)
+    assert [list(directory.iterdir()) for directory in directories] == [[]] * 5
+    report = deployment.run("cluster", "check", "--samples=0", expected_exit_code=1)
+    assert "the data directory was unmounted" in str(report["problems"])
+    for directory in directories:
+        directory.with_suffix(".unmounted").replace(directory)
+    deployment.run("cluster", "check", "--wait-seconds=60", "--samples=0")
+    assert deployment.list_releases("westhaven") == expected
+    deployment.run("release", "verify", "--site=westhaven")
 
 
 @pytest.mark.parametrize(

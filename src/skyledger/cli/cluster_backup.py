@@ -67,7 +67,8 @@ def restore_machine(
         bool,
         typer.Option(
             "--roll-back-ledger",
-            help="Only if a second site is restored or lost: let the ledger return to the backup's time.",
+            help="Only if a second site is restored or lost: let the ledger return to the backup's time. "
+            "A rehearsal then starts without its third site.",
         ),
     ] = False,
     omits_storage: WithoutStorageOption = False,

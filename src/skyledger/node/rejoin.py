@@ -13,6 +13,7 @@ from skyledger.system.disk import Disk
 from skyledger.system.disk_retry import DiskRetrier
 
 MARKER_PREFIX = "rejoining."  # The suffix is the incarnation with which the node started blank or restored.
+ALL_SITES_MARKER = f"{MARKER_PREFIX}all-sites"  # Every site is restored, as in a rehearsal.
 POLL_INTERVAL_S = 0.25
 POLL_TIMEOUT_S = 2.0
 
@@ -64,6 +65,8 @@ class RejoinMonitor:
         if self._is_ledger_blank or self._marker_path in marker_paths:
             self._registry_group.adopt_incarnation()
             self._ledger_group.adopt_incarnation()
+        if ALL_SITES_MARKER in marker_paths:
+            self._ledger_group.require_all_sites()
 
     async def store_marker(self) -> None:
         """Call before the ledger's group runs, because the group clears its blank flag."""

@@ -172,7 +172,9 @@ class RaftCore:
         replies = {
             peer: status for peer, (time_s, status) in self._last_contacts.items() if time_s > cutoff_s
         }
-        return state.membership.list_awaited_nodes(replies | {state.node: state.status})
+        return state.membership.list_awaited_nodes(
+            replies | {state.node: state.status}, needs_all_sites=state.needs_all_sites
+        )
 
     def list_diverged_nodes(self) -> list[str]:
         """A follower may never hear a peer that rejoins, but it gets the entry with that peer's new nonce."""

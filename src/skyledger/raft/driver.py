@@ -60,6 +60,7 @@ class Driver:
         self._create_state = partial(NodeState, node, membership, timing, limits)
         self._storage = LogStorage(disk, runtime_disk, name, limits.segment_bytes)
         self.core = RaftCore(self._create_state(RecoveredState(nonce=0)), random)  # Empty until recovery.
+        self.is_rolled_back_everywhere = False
         self._retrier = DiskRetrier(f"the log of group {name}", self._leave_role, IO_ERROR_TIMEOUT_S)
         self._repair_cause: str | None = None  # Set if the node has started as a learner.
         self._failed_read: Callable[[], object] | None = None
@@ -182,6 +183,7 @@ class Driver:
         try:
             recovered = await self._recover_state()
             self.core = RaftCore(self._create_state(recovered), self._random)
+            self.core.state.is_rolled_back_everywhere = self.is_rolled_back_everywhere
             self.core.may_promote, self._is_running = False, True
             logger.info(
                 "%s: started as %s in term %d", self._name, recovered.status.name, self.core.state.term

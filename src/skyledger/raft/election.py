@@ -123,7 +123,9 @@ class Election:
 
     def _has_quorum(self, grants: dict[str, Status] | None) -> bool:
         state = self._state
-        return grants is not None and state.membership.has_quorum(grants | {state.node: state.status})
+        return grants is not None and state.membership.has_quorum(
+            grants | {state.node: state.status}, needs_all_sites=state.needs_all_sites
+        )
 
     def _draw_deadline(self, bounds: tuple[float, float]) -> float:
         return self._state.clock_s + self._random.uniform(*bounds) * self._state.timing.election_timeout_s

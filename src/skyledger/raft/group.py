@@ -169,6 +169,10 @@ class RaftGroup(Generic[ResultT]):
         """Call before `run` if the directory may be the backup of a machine that this one has replaced."""
         self._driver.adopt_incarnation()
 
+    def require_all_sites(self) -> None:
+        """Call before `run` if every site starts on a backup. Until this node votes, it needs all to lead."""
+        self._driver.is_rolled_back_everywhere = True
+
     def set_disk_failure(self, failure: str | None) -> None:
         """A leader steps down only if its followers outpace its own write, so an idle one starts a write."""
         self.disk_failure = failure

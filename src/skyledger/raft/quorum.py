@@ -18,9 +18,9 @@ class Membership:
         self._sites = [list(nodes) for nodes in sites.values()]
         self.site_by_node = {node: site for site, nodes in sites.items() for node in nodes}
 
-    def has_quorum(self, replies: Mapping[str, Status]) -> bool:
+    def has_quorum(self, replies: Mapping[str, Status], *, needs_all_sites: bool = False) -> bool:
         site_count = sum(self.has_site_quorum(nodes, replies) for nodes in self._sites)
-        return site_count > len(self._sites) // 2
+        return site_count == len(self._sites) if needs_all_sites else site_count > len(self._sites) // 2
 
     def has_site_quorum(self, nodes: Sequence[str], replies: Mapping[str, Status]) -> bool:
         """Return whether f+1 voters replied, or all 2f+1 `nodes` did and at most f are blank."""
@@ -30,9 +30,11 @@ class Membership:
             return True
         return len(statuses) == len(nodes) and statuses.count(Status.BLANK) <= minority
 
-    def list_awaited_nodes(self, replies: Mapping[str, Status]) -> list[str]:
+    def list_awaited_nodes(
+        self, replies: Mapping[str, Status], *, needs_all_sites: bool = False
+    ) -> list[str]:
         """Return the uncounted nodes of the sites that do not count, unless `replies` form a quorum."""
-        if self.has_quorum(replies):
+        if self.has_quorum(replies, needs_all_sites=needs_all_sites):
             return []
         failed_sites = [nodes for nodes in self._sites if not self.has_site_quorum(nodes, replies)]
         return [node for nodes in failed_sites for node in nodes if not _is_counted(node, replies)]

@@ -45,6 +45,7 @@ class NodeState:
         self.limits = limits
         self.nonce = recovered.nonce
         self.status = recovered.status
+        self.is_rolled_back_everywhere = False  # Every site's log is a backup, each from its own time.
         self.hard_state = recovered.hard_state
         self.durable_hard_state: HardState | None = None  # None until the nonce is recorded (R12.7).
         self.commit_index = recovered.commit_index
@@ -62,6 +63,11 @@ class NodeState:
     @property
     def is_hard_state_durable(self) -> bool:
         return self.hard_state == self.durable_hard_state
+
+    @property
+    def needs_all_sites(self) -> bool:
+        """Whether an election needs every site. Two older logs could otherwise outvote the newest."""
+        return self.is_rolled_back_everywhere and self.status is not Status.VOTER
 
     def get_known_incarnation(self, node: str) -> int:
         return get_incarnation(self.known_nonces.get(node, 0))

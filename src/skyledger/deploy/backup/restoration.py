@@ -12,19 +12,22 @@ from msgspec.structs import replace
 from skyledger.config.cluster import ClusterConfig, Node, Role
 from skyledger.deploy.backup.archive import Archive, format_storage_name, get_archive_path
 from skyledger.deploy.backup.installation import Installation
-from skyledger.deploy.backup.nodes import get_storage_url, lock_stopped_nodes, read_directory_stamp
+from skyledger.deploy.backup.nodes import (
+    get_storage_url,
+    lock_stopped_nodes,
+    read_directory_stamp,
+    verify_logs,
+)
 from skyledger.deploy.backup.sources import NodeBackup, open_node_backup
 from skyledger.deploy.backup.trees import StorageTree, TreeEntry, list_node_data
 from skyledger.deploy.upgrade import derive_cluster_id, write_derived_stamp
 from skyledger.net.validation import REHEARSAL_ID_PREFIX
 from skyledger.node import stamp as stamps
 from skyledger.node.discovery import is_ledger_quorum
-from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
-from skyledger.node.rejoin import format_marker_path
+from skyledger.node.registry import LEDGER_GROUP
+from skyledger.node.rejoin import ALL_SITES_MARKER, format_marker_path
 from skyledger.protocol.deployment import Stamp
 from skyledger.raft.directory import GroupDirectory
-from skyledger.raft.recovery import scan_log
-from skyledger.raft.repair import finish_repair
 from skyledger.system.disk import Disk
 from skyledger.system.errors import InputError, NodeRefusedError
 
@@ -80,7 +83,7 @@ def restore_backup(
         installations = {
             node: Installation(
                 data_directory / node.name,
-                (backup.checksum, cluster_id, rolls_back_ledger, cluster.get_incarnation(node.name)),
+                (backup.checksum, cluster_id, options.rolls_back_ledger, cluster.get_incarnation(node.name)),
             )
             for node, backup in backups.items()
         }
@@ -106,10 +109,12 @@ def restore_backup(
             elif backups[node].stamp is None:
                 write_derived_stamp(disk, stamp)
             if node.role == Role.REGISTRY:
-                _verify_logs(disk, node.name)
+                verify_logs(disk, f"the backup of {node.name}", "use another backup")
                 mark_as_restored(
                     disk, cluster.get_incarnation(node.name), rolls_back_ledger=rolls_back_ledger
                 )
+                if options.has_new_identity and not options.rolls_back_ledger:
+                    stamps.write_file(disk, ALL_SITES_MARKER, b"")
         storages = [
             RestoredStorage(tree.url, tree.add_missing_files(read())) for tree, read in storage_copies
         ]
@@ -141,17 +146,6 @@ def write_rehearsal_stamp(disk: Disk, stamp: Stamp, cluster_id: str) -> None:
     for path in (stamps.UNCONFIRMED_FILE, stamps.NONCES_FILE):
         disk.remove_file(path)
     stamps.write_stamp(disk, replace(stamp, cluster_id=cluster_id, node_token="", cluster_tokens=()))
-
-
-def _verify_logs(disk: Disk, name: str) -> None:
-    """A plain copy has no other checksums. A finished repair must be installed before the marking."""
-    for group in (REGISTRY_GROUP, LEDGER_GROUP):
-        finish_repair(directory := GroupDirectory(disk, group))
-        if corruption := scan_log(directory).corruption:
-            raise InputError(
-                f"the backup of {name} has a damaged {group} log: {corruption}; use another backup, "
-                "or select the other nodes with --node"
-            )
 
 
 def _find_cluster_id(cluster: ClusterConfig, cluster_path: Path, backups: dict[Node, NodeBackup]) -> str:
