@@ -237,6 +237,19 @@ def test_rehearsal_has_one_new_id_and_its_own_storage(run_json, tmp_path, backup
     assert read_files(tmp_path / "storage" / cluster_id) == read_files(tree) == expected
 
 
+def test_rehearsal_does_not_adopt_the_pilots_of_the_cluster(run_json, run_command, monkeypatch):
+    commands = []
+    monkeypatch.setattr("skyledger.deploy.slurm._run_command", lambda command: commands.append(command) or "")
+    run_json("init")
+    run_json("backup", "backup")
+    run_json("restore", "backup", "--new-identity", "--data-directory=rehearsal")
+    arguments = ["pilots", "slurm", "--site=lyra", "--count=0"]
+    result = run_command(*arguments)
+    assert (result.exit_code, "--job-name" in result.stderr, commands) == (2, True, [])
+    assert run_command(*arguments, "--job-name=rehearsal-lyra").exit_code == 0
+    assert "--name=rehearsal-lyra" in commands[0]
+
+
 def test_backup_that_mixes_clusters_is_refused(run_json, cluster, tmp_path):
     shutil.copytree("data", "backup")
     write_stamp(LocalDisk(tmp_path / "backup" / STORE), build_stamp(cluster, STORE, "other"))

@@ -120,6 +120,7 @@ async def test_a_rejoining_site_proposes_nothing_and_reports_the_cause(cluster):
 async def test_a_rejoining_site_answers_no_query_that_it_cannot_mark_as_stale(cluster):
     """The audit log or the list of campaigns could lack a command that has succeeded at this site."""
     restart_as_restored(await submit_and_isolate(cluster))
+    cluster.add_worker(LYRA, 2)
     await asyncio.sleep(5)
     operator = cluster.operators[LYRA]
     for query in (operator.get_records, operator.get_outline, operator.list_campaigns):

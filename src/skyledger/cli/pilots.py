@@ -23,6 +23,7 @@ from skyledger.cli.common import (
 )
 from skyledger.config.cluster import Role, load_cluster
 from skyledger.deploy.pilots import PilotPool, PoolStatus
+from skyledger.deploy.rehearsal import get_rehearsal_marker
 from skyledger.deploy.slurm import MAX_SIGNAL_ADVANCE_S, PilotSettings, SlurmError, SlurmQueue
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials
@@ -76,6 +77,11 @@ def run_slurm_pilots(
         raise InputError(
             f"--time-limit-minutes {time_limit_minutes} must exceed --drain-seconds {drain_s} by more than "
             f"{MAX_SIGNAL_ADVANCE_S} s, or pilots would drain at their start"
+        )
+    if not job_name and (marker := get_rehearsal_marker(cluster_path)).exists():
+        raise InputError(
+            f"{marker} marks a rehearsal, which would count and drain the real cluster's pilots under the "
+            f"default name; pass a --job-name of its own, such as rehearsal-{site}"
         )
     if not _JOB_NAME.fullmatch(job_name := job_name or f"skyledger-{site}"):
         raise InputError(f"--job-name: expected 1 to 100 letters, digits, '_', '.' or '-', got {job_name!r}")

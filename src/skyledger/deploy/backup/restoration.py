@@ -20,6 +20,7 @@ from skyledger.deploy.backup.nodes import (
 )
 from skyledger.deploy.backup.sources import NodeBackup, open_node_backup
 from skyledger.deploy.backup.trees import StorageTree, TreeEntry, list_node_data
+from skyledger.deploy.rehearsal import mark_as_rehearsal
 from skyledger.deploy.upgrade import derive_cluster_id, write_derived_stamp
 from skyledger.net.validation import REHEARSAL_ID_PREFIX
 from skyledger.node import stamp as stamps
@@ -115,6 +116,8 @@ def restore_backup(
                 )
                 if options.has_new_identity and not options.rolls_back_ledger:
                     stamps.write_file(disk, ALL_SITES_MARKER, b"")
+        if options.has_new_identity:
+            mark_as_rehearsal(cluster_path)
         storages = [
             RestoredStorage(tree.url, tree.add_missing_files(read())) for tree, read in storage_copies
         ]
