@@ -32,7 +32,16 @@ The leader now needs a majority that is not rejoining, which costs one local rou
 | A storage copy that is older than the registry | The existing `adopt N` | Writing generations from the restoring machine's clock, which would disable R16.5 if that clock is ahead |
 
 **Limits.** Directories that are rolled back by hand beyond the fault budget still look current. Two successive rehearsals at the same addresses share an id.
-Sites that roll back to different times can elect the older log if they start before the newest, which then exits as diverged.
+Three sites that get `--roll-back-ledger` for different times can elect the older log if they start before the newest, which then exits as diverged.
+
+## Found by a second tester (a model)
+
+| Finding | Fix | Rejected |
+| --- | --- | --- |
+| `audit` and `campaign list` answered from a rejoining site's old ledger. The gate assumed that every query marks stale answers | It admits only what `status` and the dashboard need | A stale flag in each reply, which programs would not read |
+| A backup succeeded with a corrupt log, or with storage that was unmounted midway | It scans the logs, and confirms each absent file by the marker | |
+| Backups in turns always differ in age, and a rehearsal's two older sites elected a leader | Its first election needs every site | Comparing `created_at`, which is a local clock and needs a shared directory |
+| A rehearsal's `pilots slurm` had the real pool's job name, so `--count 0` would drain that pool | The restore marks the cluster directory, and the command then needs `--job-name` | Another default name, which breaks scripts that call `squeue`. A Slurm comment, which the real cluster's earlier build does not set |
 
 ## `cluster check`
 

@@ -62,7 +62,20 @@ No election depends on it, so pausing would only turn one waiting block into a w
 | Eight kinds of failing call on all nodes, for 8 and 70 s, running and at a start | The same files and nonces afterwards |
 | Read errors in the simulation's random faults | A store quarantined an intact file after a short read |
 
+## Found by a second tester (a model)
+
+**A lazy unmount was a confirmed absence.** With all three of a site's directories unmounted for 12 s, each node restarted blank on its mount point. The site had no leader after the next mount, until its processes were restarted.
+A blank node also keeps its own offsets, and applies them to whichever log its path names.
+
+| Option | Decision |
+| --- | --- |
+| Confirm each absence by the stamp | No: a running node rewrites a missing stamp, and a mount after the start has one too |
+| Open every file relative to the directory's descriptor | No: the node would keep promising from a directory that the next start does not see |
+| Compare the path's device and inode with those at the start, before each call | Yes, for stores too. A link count of 0 still confirms a deletion |
+
+**A learner raised its own incarnation.** After `cluster replace-node` for a machine that then returned, a read outage made it a learner with the file's incarnation. Its peers then rejected its intact log, and it exited.
+It now takes the runtime file's. Taking the one that the peers know was rejected: a replacement whose nonce is not yet committed would count as its predecessor.
+
 ## What remains
 
-- A learner takes its incarnation from the cluster file, as an empty node does.
-- A data directory that is lazily unmounted under a running node is a confirmed absence.
+- After a reboot, a learner takes its incarnation from the cluster file, as an empty node does.
