@@ -99,6 +99,19 @@ async def test_repair_sets_an_unreadable_copy_aside(monkeypatch, is_interrupted)
     await check_recovery(cluster, file, contents)
 
 
+@simulate_test
+async def test_copy_that_was_set_aside_prevents_a_verdict_of_loss():
+    cluster, file, contents = await start_with_file()
+    with cluster.disks[STORE].fail_sector(format_path(file), 0):
+        assert await cluster.ensure_replicas("lyra", [file], LOCAL) == [Availability.HELD]
+    for disk in cluster.disks.values():
+        disk.flip_bytes(format_path(file), 0)
+    await asyncio.sleep(15)
+    assert await cluster.ensure_replicas("lyra", [file], LOCAL) != [Availability.LOST]
+    assert await cluster.ensure_replicas("lyra", [file], LOCAL) == [Availability.HELD]
+    assert await cluster.connect_client().read_file(file) == contents
+
+
 @pytest.mark.parametrize("method", ["sync_directory", "sync_filesystem", "list_directory", "make_directory"])
 @simulate_test
 async def test_store_that_starts_on_a_failing_disk_reports_it_and_waits(method):

@@ -151,6 +151,9 @@ class StoreDirectory(StoredFiles):
     def adopt_files(self, files: Sequence[FileRef]) -> dict[FileRef, FileFault | None]:
         """Return the fault of each of the unindexed `files` that exists. Those without one are durable."""
         check_files_directory(self._disk)
+        for file, set_aside_path in list_unreadable_files(self._disk).items():
+            if file in files and not self._find_path(file):  # Its replacement was quarantined.
+                self.install_files([(file, set_aside_path)], (), ())
         paths = {file: path for file in files if (path := self._find_path(file))}
         self._flat_files.update(file for file, path in paths.items() if path == format_path(file))
         self.sync_files(list(paths))
