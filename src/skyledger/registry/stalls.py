@@ -5,6 +5,7 @@ from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from skyledger.ledger.replicas import REQUIRED_SITES
 from skyledger.protocol.operator import SiteStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import Activity, RunningLease
@@ -84,6 +85,8 @@ class StallDetector:
             cause = f"{status.observer} has no ledger quorum, so none of its results can be accepted"
             remedy = f"restore the registry of another site, and its link to {status.observer}"
             yield _Condition("quorum", OUTAGE_TIMEOUT_S, Problem(ProblemKind.NO_QUORUM, cause, remedy))
+        else:
+            yield from _find_missing_receivers(status)
         is_isolated = len(activities) == 1
         # After a partition, the ledger quorum may return before the other sites' reports do.
         timeout_s = OUTAGE_TIMEOUT_S if is_isolated else 0.0
@@ -148,6 +151,21 @@ class StallDetector:
         # Long jobs that are always interrupted never become hung ones.
         timeout_s = max(map(_compute_max_age, leases), default=MIN_HUNG_JOB_S)
         yield _Condition(("interrupted", progress), timeout_s, problem)
+
+
+def _find_missing_receivers(status: Status) -> Iterator[_Condition]:
+    """R6: a fenced site gives the ledger its quorum, but no receipt. An automatic fence ends in time."""
+    live_sites = [name for name, site in status.sites.items() if not site.stale]
+    fenced_sites = [name for name in live_sites if status.sites[name].fenced]
+    if fenced_sites and len(live_sites) - len(fenced_sites) < REQUIRED_SITES:
+        cause = (
+            f"no result can be accepted, because that needs {REQUIRED_SITES} connected sites without a fence "
+            f"(fenced: {', '.join(fenced_sites)})"
+        )
+        remedy = f"run `skyledger site resume {fenced_sites[0]}`"
+        if silent_sites := [name for name in status.sites if name not in live_sites]:
+            remedy += f", or restore {' or '.join(silent_sites)}"
+        yield _Condition("receivers", OUTAGE_TIMEOUT_S, Problem(ProblemKind.CHECKPOINT, cause, remedy))
 
 
 def _find_broken_links(status: Status) -> Iterator[_Condition]:
