@@ -1,12 +1,15 @@
 """R10: a release waits for no store that is down, and still survives the whole fault budget."""
 
 import asyncio
+from functools import partial
 from unittest import mock
 
 import pytest
 
 from skyledger.config.cluster import Role
 from skyledger.protocol.files import FileKind
+from skyledger.registry.entries import DocumentPart
+from skyledger.registry.machine import RegistryMachine
 from skyledger.release.publish import publish_release
 from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.cluster import run_cluster
@@ -95,5 +98,31 @@ def test_new_replica_with_one_copy_does_not_count():
             ReleaseRefusedError, match=f"{FileKind.MANIFEST.name.lower()} .* block {record.block},"
         ):
             await publish_release(cluster.operators[record.holders[0]])
+
+    run_cluster(run_script, SETTINGS)
+
+
+def test_documents_survive_a_failover_between_their_parts_and_a_snapshot():
+    async def run_script(cluster):
+        def kill_leader(leader, entry):
+            if isinstance(entry, DocumentPart) and entry.offset and leader not in killed_leaders:
+                killed_leaders.append(leader)
+                asyncio.get_running_loop().call_soon(leader.kill)
+
+        dead_stores, killed_leaders = await complete_and_kill_stores(cluster, SITES), []
+        for leader in map(cluster.find_leader, SITES[1:]):
+            leader.node.registry.observers.append(partial(kill_leader, leader))
+        with mock.patch(f"{KEEPING}.MAX_DELTA_PART_BYTES", 1000):
+            release = await cluster.publish_release()
+        assert len(killed_leaders) == 2
+        files = set(release.documents.values()) - {cluster.campaign.spec.plan}
+        expected = {file: cluster.monitor.files.get_contents(file) for file in files}
+        machines = [RegistryMachine(site) for site in SITES]
+        for machine in machines:
+            machine.restore(cluster.find_leader(machine.site).node.registry.take_snapshot())
+        assert sum(expected.items() <= machine.kept_documents.items() for machine in machines) >= 2
+        for host in (*killed_leaders, *dead_stores):
+            host.start()
+        await cluster.wait_until(lambda: not count_kept_documents(cluster), "the logs drop the documents")
 
     run_cluster(run_script, SETTINGS)

@@ -1,5 +1,6 @@
 """R1, R5 to R8, R10, P2 and P4, checked on every transition of the ledger and every deleted file."""
 
+import math
 from typing import NamedTuple
 
 from skyledger.ledger.state import Ledger
@@ -19,6 +20,7 @@ from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema,
 from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.reuse import ReuseChecker
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.links import get_virtual_time
 
 
 class CampaignFacts(NamedTuple):
@@ -100,9 +102,9 @@ class LedgerChecker:
         self.facts: LedgerFacts = {}
         self.history: dict[int, LedgerFacts] = {0: {}}  # By sequence.
         self.decisions: list[tuple[Proposal, Decision]] = []
-        # The sites at which a publication has lacked a store, and the documents in sites' logs.
-        self.degraded_sites: set[str] = set()
-        self.logged_documents: set[tuple[str, FileRef]] = set()
+        # By site and file: when a publication last reread it, and too few stores could take a copy.
+        self.degraded_times: dict[tuple[str, FileRef], float] = {}
+        self.logged_documents: dict[tuple[str, FileRef], float] = {}  # When a site's log dropped each.
         self._files = files
         self._reuse = ReuseChecker(files)
         files.on_deletion = self._check_deletion
@@ -125,7 +127,7 @@ class LedgerChecker:
         return [campaign.spec.plan, *documents, *outputs]
 
     def is_deletable(self, file: FileRef) -> bool:
-        if file.kind == FileKind.DOCUMENT:
+        if file.kind == FileKind.DOCUMENT or file.campaign not in self.facts:
             return False
         campaign = self.facts[file.campaign]
         if campaign.is_pruned:
@@ -278,10 +280,14 @@ class LedgerChecker:
         )
         for file in self.list_release_files(after):
             copies = self._files.count_synced_copies(file, since=attempt_start)
-            for site in self.degraded_sites & copies.keys():
-                # A copy that was lost on a store that is down has used the site's fault budget.
-                copies[site] = self._files.count_synced_copies(file)[site]
-                copies[site] += self._files.pack_copies * ((site, file) in self.logged_documents)
+            for site in copies:
+                if self.degraded_times.get((site, file), -1.0) < attempt_start:
+                    continue
+                if self.logged_documents.get((site, file), -1.0) >= attempt_start:
+                    copies[site] = self._files.pack_copies
+                elif file not in after.release.documents.values() or file == after.spec.plan:
+                    # A copy that was lost on a store that is down has used the site's fault budget.
+                    copies[site] = self._files.count_synced_copies(file)[site]
             check_rule(
                 "R10",
                 self._files.is_at_two_sites(copies),
@@ -289,6 +295,14 @@ class LedgerChecker:
                 file,
                 copies,
             )
+
+    def check_dropped_documents(self, site: str, files: list[FileRef]) -> None:
+        """A site's log keeps a whole document until `pack_copies` of its stores have fsynced it."""
+        for file in files:
+            if self.logged_documents.get((site, file)) == math.inf:
+                self.logged_documents[site, file] = get_virtual_time()
+                count = self._files.count_synced_copies(file)[site]
+                check_rule("R10", count >= self._files.pack_copies, "%s dropped %s too early", site, file)
 
     def _check_deletion(self, store: str, file: FileRef) -> None:
         rule = "R17.8" if any(campaign.is_pruned for campaign in self.facts.values()) else "R8"

@@ -16,7 +16,7 @@ from skyledger.protocol.records import MoveReason
 from skyledger.protocol.storage import Availability
 from skyledger.protocol.store import ENSURE_REPLICAS
 from skyledger.protocol.work import REPORT_WORK, Completion, CompletionResult, Lease
-from skyledger.registry.entries import ENTRY_CODEC, DocumentPart
+from skyledger.registry.entries import ENTRY_CODEC, DocumentPart, DocumentsDropped
 from skyledger.registry.machine import RegistryMachine
 from skyledger.system import version
 from tests.simulation.invariants.consensus import GroupChecker
@@ -27,6 +27,7 @@ from tests.simulation.invariants.registry import RegistryChecker, summarize_regi
 from tests.simulation.invariants.spool import SpoolChecker
 from tests.simulation.invariants.view import ViewChecker
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.links import get_virtual_time
 from tests.simulation.loop import START_TIMESTAMP
 from tests.simulation.network import NetworkEvent
 
@@ -102,7 +103,9 @@ class Monitor:
             if isinstance(entry, DocumentPart):
                 document = machine.kept_documents.get(entry.file)
                 if document == self.files.get_contents(entry.file):
-                    self.ledger.logged_documents.add((machine.site, entry.file))
+                    self.ledger.logged_documents[machine.site, entry.file] = math.inf
+            elif isinstance(entry, DocumentsDropped):
+                self.ledger.check_dropped_documents(machine.site, entry.files)
             self.registry.check_entry(machine, entry, verdict)
 
     def observe_lease(self, machine: RegistryMachine, campaign: str, lease: Lease) -> None:
@@ -123,9 +126,10 @@ class Monitor:
         ):
             for completion, verdict in zip(event.request.completions, event.reply.verdicts, strict=True):
                 self.registry.check_acknowledgement(completion, verdict)
-        elif event.method is ENSURE_REPLICAS:
-            if event.request.options.rereads_copy and Availability.DEGRADED in event.reply:
-                self.ledger.degraded_sites.add(get_site(event.target))
+        elif event.method is ENSURE_REPLICAS and event.request.options.rereads_copy:
+            for file, result in zip(event.request.files, event.reply, strict=True):
+                if result == Availability.DEGRADED:
+                    self.ledger.degraded_times[get_site(event.target), file] = get_virtual_time()
         elif event.method is GET_STATUS:
             sequence = self.machines[event.target].ledger.sequence
             self.view.check_status(event.reply, event.target, sequence, event.started_at)
