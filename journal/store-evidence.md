@@ -56,13 +56,34 @@ Real processes, one run each, with one site on a shared filesystem or on Seaweed
 Everything was then restored, except for two stores that kept running and one that was suspended with its clock. The campaign was published, a second leader was elected, and the store resumed.
 
 On both backends no pack was deleted within 75 s, the sampled images had their digests, the release verified, and a later pruning deleted the inputs. The tester's own script passed too, once.
-The successor reused nothing, so a restore that undoes the pruning of reused packs was not tried. The simulation's random restores undo an acceptance, a cancellation or a pruning.
+The successor reused nothing; `tests/simulation/test_suspensions.py` undoes the pruning of reused packs. The simulation's random restores undo an acceptance, a cancellation or a pruning.
+
+## A store that is suspended within a batch
+
+No check before `unlink` helps, because the suspension can follow the check. A second tester (a model) compared these options by reasoning.
+
+| Option | Decision |
+| --- | --- |
+| `cluster restore` writes to a new prefix | No: it copies the whole storage, and does not cover a filesystem's own snapshots |
+| Rename into a directory that a restore removes | No: a full filesystem refuses the `mkdir`, Lustre serializes such renames, and each new history must remove it before its first write |
+| Unlink through a path with `permit/../` | No: an NFS client resolves that from its cache |
+| Rename to a random name, confirm the history again, and unlink that name | Yes, on filesystems. A late rename fails its confirmation and is undone; a late unlink finds only what was renamed in the confirmed history |
+| S3: copy, delete, confirm, and delete the copy | No: it writes every deleted byte again, and needs free space to free any |
+| S3: `If-Match` | No: a restored object has the same ETag |
+| S3: record each batch in the bucket, and let `cluster restore` refuse while a record exists | Not built. It would cover that command, but no other restore of a bucket |
+| S3 with versioning: write a delete marker, list the versions, confirm, and delete those | Not built. It is sound, but only with versioning |
+
+A store may crash between the two steps, so every listing of a block renames such files back, and a listing precedes each ABSENT answer.
+The cost is one more rename for each file, and one more confirmation for each 64.
+
+The same review found that a copy in `unreadable/` did not prevent a verdict of loss once its replacement had been quarantined. The lookup for a verdict now moves it back, as a start does.
 
 ## What remains
 
-- **A confirmed batch on site storage.** A store that is suspended between a confirmation and its deletions, while the storage is restored, deletes those files when it resumes: at most 64.
-  It then requests a repair, which fetches those that another site has. No check before `unlink` closes this. A rename, a second confirmation and then the deletion would on a filesystem,
-  at twice the metadata operations, but S3 has neither a rename nor a condition that tells two objects with equal bytes apart.
+- **A confirmed batch on S3.** A store that is suspended between a confirmation and its deletions, while the bucket is restored, deletes those files when it resumes: at most 64.
+  It then requests a repair, which fetches those that another site has.
+- **Files without a fact.** No document is deleted, so a cancelled campaign's software records stay. So do the files of a campaign that a restore removed from the ledger:
+  deleting what the ledger does not name would destroy everything after a restore of the wrong backup.
 - **Admission is a lease on the store's clock.** A store that resumes and reaches no leader takes uploads for up to 20 s more. Those copies are real, but if its disk is lost before
   its next heartbeat, no audit starts. That uses one store of the fault budget and destroys nothing.
 

@@ -49,8 +49,9 @@ def test_write_is_confirmed_on_storage_with_slow_reads():
     run_cluster(run_script, Settings(storage_sites=(LYRA,), worker_count=0))
 
 
-@pytest.mark.xfail(raises=ViolationError, strict=True, reason="a restore cannot recall a confirmed batch")
-def test_store_that_is_suspended_during_a_deletion_spares_the_restored_storage():
+@pytest.mark.xfail(raises=ViolationError, strict=True, reason="S3 has no rename that could stage a deletion")
+@mock.patch.object(SiteStorage, "can_stage_deletions", mock.PropertyMock(return_value=False), create=True)
+def test_store_that_is_suspended_during_a_deletion_spares_the_restored_bucket():
     async def run_script(cluster):
         await cluster.submit_campaign()
         await cluster.wait_for_acceptance()

@@ -126,8 +126,8 @@ async def test_store_without_a_leader_sweeps_no_pack_that_arrived_after_its_last
 
 @simulate_test
 async def test_store_that_resumes_after_a_restore_deletes_no_further_batch(monkeypatch):
-    async def delete_and_pause(inventory, files):
-        errors = await delete_files(inventory, files)
+    async def delete_and_pause(inventory, *arguments):
+        errors = await delete_files(inventory, *arguments)
         get_current_process().pause()
         await asyncio.sleep(0)
         return errors
@@ -148,9 +148,9 @@ async def test_store_that_resumes_after_a_restore_deletes_no_further_batch(monke
 
 @simulate_test
 async def test_file_that_is_being_deleted_is_not_confirmed_to_a_restored_registry():
-    async def delete_slowly(inventory, files):
+    async def delete_slowly(inventory, *arguments):
         await asyncio.sleep(10)
-        return await delete_files(inventory, files)
+        return await delete_files(inventory, *arguments)
 
     cluster, delete_files = await start_cluster(sites=["lyra"], store_count=2), LocalInventory._delete_files
     registry, (file, _) = cluster.registries["lyra"], await cluster.put_file(10)

@@ -128,6 +128,11 @@ class SharedBlobStore(_FilesystemBlobStore):
     def __init__(self, disk: Disk) -> None:
         super().__init__(disk, NFS_CACHE_LIFETIME_S)
 
+    def rename_blob(self, source: str, target: str) -> None:
+        """Replace `target` atomically, if `source` exists. A power loss may undo that."""
+        with suppress(FileNotFoundError):
+            self._disk.rename_file(source, target)
+
     def sync_blobs(self, keys: Iterable[str]) -> None:
         for directory in _list_parents(keys):
             self._disk.sync_directory(directory)

@@ -92,28 +92,27 @@ class Cleaner:
 
         Each confirmation follows the selection of its batch, so no file of a later history is among it.
         """
-        inventory, table = self._inventory, self._inventory.retention
+        inventory = self._inventory
         while len(inventory.pending_deletions) >= min_file_count:
             files = list(islice(inventory.pending_deletions, inventory.deletion_batch_size))
-            position, reload_count = (
-                LedgerPosition(table.ledger_sequence, table.history_token),
-                self._reload_count,
-            )
-            try:
-                is_current = await self._leader.call(
-                    CONFIRM_HISTORY, position, timeout_s=CONFIRMATION_TIMEOUT_S
-                )
-            except RpcError as error:
-                logger.debug("cannot delete %d files yet: %s", len(files), error)
-                return False
-            if not is_current or reload_count != self._reload_count:
+            if not await self._confirm_history():
                 return False
             self._is_deleting = True
             try:
-                await inventory.delete_files(files)
+                await inventory.delete_files(files, self._confirm_history)
             finally:
                 self._is_deleting = False
         return True
+
+    async def _confirm_history(self) -> bool:
+        table, reload_count = self._inventory.retention, self._reload_count
+        position = LedgerPosition(table.ledger_sequence, table.history_token)
+        try:
+            is_current = await self._leader.call(CONFIRM_HISTORY, position, timeout_s=CONFIRMATION_TIMEOUT_S)
+        except RpcError as error:
+            logger.debug("cannot delete files yet: %s", error)
+            return False
+        return is_current and reload_count == self._reload_count
 
     async def _find_refused_files(self, block: BlockKey) -> None:
         del self._changed_blocks[block]

@@ -3,7 +3,7 @@
 import abc
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from random import Random
 
@@ -13,6 +13,9 @@ from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.retention import RetentionTable
 from skyledger.system.clock import get_time
+
+# Returns whether the current leader confirms that the ledger still has the store's facts (R22).
+HistoryCheck = Callable[[], Awaitable[bool]]
 
 
 class Inventory(abc.ABC):
@@ -71,7 +74,7 @@ class Inventory(abc.ABC):
     async def list_files(self, block: BlockKey) -> list[FileRef]: ...
 
     @abc.abstractmethod
-    async def _delete_files(self, files: list[FileRef]) -> dict[FileRef, OSError]:
+    async def _delete_files(self, files: list[FileRef], confirm: HistoryCheck) -> dict[FileRef, OSError]:
         """Return the error of each file that remains. `list_files` still lists those."""
 
     def get_state(self, file: FileRef) -> FileState:
@@ -118,11 +121,11 @@ class Inventory(abc.ABC):
         """Queue those of the stored `files` that the retention table refuses."""
         self.pending_deletions.update(dict.fromkeys(filter(self.retention.is_refused, files)))
 
-    async def delete_files(self, files: list[FileRef]) -> None:
-        """Delete `files`, which are in `pending_deletions`."""
+    async def delete_files(self, files: list[FileRef], confirm: HistoryCheck) -> None:
+        """Delete `files`, which are in `pending_deletions`, after a first call of `confirm`."""
         for file in files:
             del self.pending_deletions[file]
-        for file, error in (await self._delete_files(files)).items():
+        for file, error in (await self._delete_files(files, confirm)).items():
             self.cleanup_failures[file.campaign, file.block] = str(error)
 
     def _apply_retention(self, new_files: Sequence[FileRef]) -> None:

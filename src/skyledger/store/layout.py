@@ -20,6 +20,7 @@ MAX_NUMBER = 1 << 32
 
 _CAMPAIGN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _SUBDIRECTORY_NAME = re.compile(r"[0-9a-f]{3}")
+_STAGED_SUFFIX = ".deleting-"
 _KIND_NAMES = {kind: kind.name.lower() for kind in FileKind}
 
 
@@ -71,6 +72,16 @@ def parse_name(name: str) -> FileRef | None:
     except (KeyError, ValueError):
         return None
     return file if format_path(file, "") == f"/{name}" else None
+
+
+def format_staged_deletion(path: str, nonce: int) -> str:
+    """Return the path that a file on a shared filesystem has between the two steps of its deletion."""
+    return f"{path}{_STAGED_SUFFIX}{nonce:x}"
+
+
+def parse_staged_deletion(name: str) -> FileRef | None:
+    """Invert the last component of `format_staged_deletion`. Return None for any other name."""
+    return parse_name(name.rpartition(_STAGED_SUFFIX)[0])
 
 
 def list_files(disk: Disk, directory: str) -> list[FileRef]:

@@ -10,7 +10,7 @@ from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.concurrency import Batcher
 from skyledger.store.directory import StoreDirectory
-from skyledger.store.inventory import Inventory
+from skyledger.store.inventory import HistoryCheck, Inventory
 from skyledger.store.stored_files import FileFault
 from skyledger.system.disk import Disk
 
@@ -154,7 +154,8 @@ class LocalInventory(Inventory):
                 await asyncio.to_thread(self._files.quarantine_file, file)
             self._remove_file(file)
 
-    async def _delete_files(self, files: list[FileRef]) -> dict[FileRef, OSError]:
+    async def _delete_files(self, files: list[FileRef], confirm: HistoryCheck) -> dict[FileRef, OSError]:
+        """One confirmation suffices: no other process writes here, and a restore needs this one's lock."""
         errors = await asyncio.to_thread(self._files.remove_files, files)
         for file in files:
             if file not in errors and self._remove_file(file):

@@ -21,7 +21,7 @@ from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
 from skyledger.store.container import open_container
-from skyledger.store.inventory import Inventory
+from skyledger.store.inventory import HistoryCheck, Inventory
 from skyledger.store.placement import Placement, get_block_key
 from skyledger.store.site_monitor import StorageMonitor
 from skyledger.store.site_mount import MountVerifier
@@ -50,7 +50,7 @@ _Access = Callable[[list[FileRanges]], Awaitable[_Results]]
 
 class SiteInventory(Inventory):
     is_site_wide = True
-    deletion_batch_size = 2 * THREAD_COUNT  # A restore cannot recall a batch that has started.
+    deletion_batch_size = 2 * THREAD_COUNT  # On S3, a restore cannot recall a batch that has started.
 
     def __init__(
         self,
@@ -160,8 +160,23 @@ class SiteInventory(Inventory):
             for index, request in enumerate(requests)
         ]
         if FileState.ABSENT in states and self.retention.is_loaded:  # Such an answer can prove a loss.
+            missing_files = {
+                index: requests[index].file
+                for index, state in enumerate(states)
+                if state == FileState.ABSENT and results[index] == FileFault.MISSING
+            }
+            for index in await self._find_listed_files(missing_files):
+                states[index] = FileState.NOT_VISIBLE
             await self._verifier.generations.verify_storage()
         return states
+
+    async def _find_listed_files(self, files: dict[int, FileRef]) -> list[int]:
+        """Return the indexes of the `files` that exist once a listing has undone the staged deletions."""
+        listed_files: set[FileRef] = set()
+        if self._storage.can_stage_deletions:
+            for block in dict.fromkeys((file.campaign, file.block) for file in files.values()):
+                listed_files.update(await self.list_files(block))
+        return [index for index, file in files.items() if file in listed_files]
 
     async def _collect_results(
         self, requests: Sequence[FileRanges], access: _Access, batch_size: int
@@ -280,10 +295,34 @@ class SiteInventory(Inventory):
     async def list_files(self, block: BlockKey) -> list[FileRef]:
         return await self._storage.start_read(partial(self._storage.scan_block, block))
 
-    async def _delete_files(self, files: list[FileRef]) -> dict[FileRef, OSError]:
-        remove_files = partial(self._monitor.run_call, "sync", self._storage.remove_files)
-        writes = [self._storage.start_write(partial(remove_files, [file])) for file in files]
-        errors = {file: error for result in await asyncio.gather(*writes) for file, error in result.items()}
+    async def _delete_files(self, files: list[FileRef], confirm: HistoryCheck) -> dict[FileRef, OSError]:
+        """The storage may be restored while this process is suspended, so each file is renamed first.
+
+        A confirmation that follows the renames proves that they took no file of a later history.
+        """
+        storage, nonce = self._storage, self._random.getrandbits(64)
+        errors: dict[FileRef, OSError] = {}
+
+        async def run_step(step: Callable[[FileRef], None]) -> None:
+            def run_call(file: FileRef) -> None:
+                try:
+                    self._monitor.run_call("sync", step, file)
+                except OSError as error:
+                    errors[file] = error
+
+            await asyncio.gather(
+                *[storage.start_write(partial(run_call, file)) for file in files if file not in errors]
+            )
+
+        if storage.can_stage_deletions:
+            await run_step(partial(storage.stage_deletion, nonce))
+            if not await confirm():
+                await run_step(partial(storage.abort_deletion, nonce))
+                self.schedule_deletions(files)
+                return errors
+            await run_step(partial(storage.commit_deletion, nonce))
+        else:
+            await run_step(storage.delete_file)
         for file in files:
             if file not in errors:
                 self.count_if_revoked(file)

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from skyledger.blobs.backends import open_blob_store
-from skyledger.blobs.filesystem import is_abandoned_temporary
+from skyledger.blobs.filesystem import SharedBlobStore, is_abandoned_temporary
 from skyledger.blobs.interface import ThrottledError
 from skyledger.config.storage import parse_storage_url
 from skyledger.net.rpc import ErrorCode, RpcError
@@ -18,7 +18,13 @@ from skyledger.protocol.files import NO_BLOCK, FileRef
 from skyledger.protocol.site_storage import GenerationChange, Probe, StorageAddress, format_adoption
 from skyledger.protocol.storage import BlockKey
 from skyledger.store.container import Container, CorruptFileError
-from skyledger.store.layout import FILES_DIRECTORY, format_path, parse_name
+from skyledger.store.layout import (
+    FILES_DIRECTORY,
+    format_path,
+    format_staged_deletion,
+    parse_name,
+    parse_staged_deletion,
+)
 from skyledger.store.stored_files import StoredFiles
 from skyledger.system.disk import Buffer
 from skyledger.system.mounts import find_missing_mount, is_on_network_filesystem
@@ -74,6 +80,7 @@ class SiteStorage(StoredFiles):
             lambda file: format_path(file, self._format_directory((file.campaign, file.block))),
         )
         self.address = address
+        self.can_stage_deletions = isinstance(self._blobs, SharedBlobStore)  # S3 has no rename.
         self.cache_lifetime_s = self._blobs.cache_lifetime_s
         self.marker_key = f"{address.prefix}/{MARKER_NAME}"
         self._files_directory = f"{address.prefix}/{FILES_DIRECTORY}"
@@ -209,9 +216,32 @@ class SiteStorage(StoredFiles):
         ]
 
     def scan_block(self, block: BlockKey) -> list[FileRef]:
-        """Return the files of `block`, and delete what crashed writers have left."""
+        """Return the files of `block`. Delete what crashed writers have left, and undo staged deletions."""
         directory = self._format_directory(block)
-        names = self._blobs.list_names(directory)
-        for name in filter(is_abandoned_temporary, names):
-            self._blobs.delete_blob(f"{directory}/{name}")
-        return [file for file in map(parse_name, names) if file and (file.campaign, file.block) == block]
+        files: dict[FileRef | None, None] = {}
+        for name in self._blobs.list_names(directory):
+            if is_abandoned_temporary(name):
+                self._blobs.delete_blob(f"{directory}/{name}")
+            elif file := parse_staged_deletion(name):  # Its store may have crashed, or have undone facts.
+                self._rename_blob(f"{directory}/{name}", format_path(file, directory))
+                files[file] = None
+            else:
+                files[parse_name(name)] = None
+        return [file for file in files if file and (file.campaign, file.block) == block]
+
+    def delete_file(self, file: FileRef) -> None:
+        self._remove_file(file)
+
+    def stage_deletion(self, nonce: int, file: FileRef) -> None:
+        """Give `file` a name that no other batch of deletions has, and to which nothing else writes."""
+        self._rename_blob(key := self._format_key(file), format_staged_deletion(key, nonce))
+
+    def commit_deletion(self, nonce: int, file: FileRef) -> None:
+        self._blobs.delete_blob(format_staged_deletion(self._format_key(file), nonce))
+
+    def abort_deletion(self, nonce: int, file: FileRef) -> None:
+        self._rename_blob(format_staged_deletion(key := self._format_key(file), nonce), key)
+
+    def _rename_blob(self, source: str, target: str) -> None:
+        if isinstance(self._blobs, SharedBlobStore):
+            self._blobs.rename_blob(source, target)

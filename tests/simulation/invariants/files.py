@@ -13,6 +13,7 @@ from skyledger.store.layout import (
     TEMPORARY_DIRECTORY,
     UNREADABLE_DIRECTORY,
     parse_name,
+    parse_staged_deletion,
 )
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.invariants.logs import LogDisk
@@ -27,6 +28,14 @@ def get_site(node: str) -> str:
 def _parse_path(path: str) -> FileRef | None:
     *directories, name = path.split("/")
     return parse_name(name) if FILES_DIRECTORY in directories else None
+
+
+def _parse_moved_path(path: str) -> FileRef | None:
+    """Parse the path of a file that is set aside, or whose deletion is staged."""
+    directory, _, name = path.rpartition("/")
+    if directory == UNREADABLE_DIRECTORY:
+        return parse_name(name.rpartition(".")[0])
+    return parse_staged_deletion(name)
 
 
 class RegistryDisk(LogDisk):
@@ -69,7 +78,8 @@ class StoreDisk(SimulatedDisk):
         self._unsynced_files: dict[FileRef, None] = {}
 
     def rename_file(self, source: str, target: str) -> None:
-        if not (_parse_path(target) or target.startswith(UNREADABLE_DIRECTORY)):  # Those moves keep it.
+        files = {_parse_path(path) or _parse_moved_path(path) for path in (source, target)}
+        if len(files) > 1:  # The store can no longer find the file under its new name.
             self._observe_removal(source)
         super().rename_file(source, target)
         if file := _parse_path(target):
@@ -130,8 +140,12 @@ class StoreDisk(SimulatedDisk):
         return list(filter(self.has_intact_copy, self.paths))
 
     def _observe_removal(self, path: str) -> None:
-        if (file := _parse_path(path)) and self.paths.get(file) == path and self.has_intact_copy(file):
-            self._index.on_deletion(self.name, file)
+        """Check the removal of an intact copy, unless another at `paths` remains."""
+        file = _parse_path(path) or _parse_moved_path(path)
+        if file in self._index.containers and self.read_file(path) == self._index.containers[file]:
+            is_duplicate = self.paths.get(file) != path and self.has_intact_copy(file)
+            if not is_duplicate:
+                self._index.on_deletion(self.name, file)
 
 
 class FileIndex:

@@ -81,6 +81,8 @@ def iterate_pending_repairs(
                     if copy_count < files.pack_copies and not (is_reused and is_remote):
                         yield f"kept {pack} of {record.owner} is only on {files.list_intact_stores(pack)}"
     for file in files.containers:
+        if file.campaign not in ledger.facts:  # A restore has undone the campaign, so no fact deletes it.
+            continue
         is_swept = file.kind != FileKind.MANIFEST or ledger.facts[file.campaign].is_pruned
         if is_swept and ledger.is_deletable(file) and files.list_intact_stores(file):
             yield f"obsolete {file} is still on {files.list_intact_stores(file)}"
