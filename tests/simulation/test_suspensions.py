@@ -129,7 +129,10 @@ def test_staged_deletion_proves_no_loss():
                 assert results != [Availability.LOST]
                 await asyncio.sleep(1)
 
-    with mock.patch("skyledger.store.cleanup.LISTING_INTERVAL_S", 1000):
+    with (
+        mock.patch("skyledger.store.cleanup.Cleaner.run_listings"),
+        mock.patch("skyledger.node.store.run_scrub"),
+    ):
         run_cluster(run_script, SETTINGS)
 
 
