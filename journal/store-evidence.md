@@ -70,11 +70,12 @@ No check before `unlink` helps, because the suspension can follow the check. A s
 | Rename to a random name, confirm the history again, and unlink that name | Yes, on filesystems. A late rename fails its confirmation and is undone; a late unlink finds only what was renamed in the confirmed history |
 | S3: copy, delete, confirm, and delete the copy | No: it writes every deleted byte again, and needs free space to free any |
 | S3: `If-Match` | No: a restored object has the same ETag |
-| S3: record each batch in the bucket, and let `cluster restore` refuse while a record exists | Not built. It would cover that command, but no other restore of a bucket |
+| S3: record each batch in the bucket, and let `cluster restore` refuse while a record exists | Not built. It would cover that command, but no other restore of a bucket, and a full bucket refuses the record |
 | S3 with versioning: write a delete marker, list the versions, confirm, and delete those | Not built. It is sound, but only with versioning |
 
 A store may crash between the two steps, so every listing of a block renames such files back, and a listing precedes each ABSENT answer.
 The cost is one more rename for each file, and one more confirmation for each 64.
+On real processes, one run each, a store stopped itself at its first deletion after a cancellation, and everything else was restored. It then deleted 6 of 23 files before the change, and 0 of 21 after it.
 
 The same review found that a copy in `unreadable/` did not prevent a verdict of loss once its replacement had been quarantined. The lookup for a verdict now moves it back, as a start does.
 
