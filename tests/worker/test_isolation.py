@@ -84,7 +84,8 @@ def test_memory_limits_the_children_of_a_function_that_cannot_share_one(
 ):
     monkeypatch.setattr(runner, "CHILD_MEMORY_MIB", 500)
     body = "pathlib.Path('tmp').touch(); (DIRECTORY / f'{os.getpgrp()}.pid').touch()"
-    run_jobs(site := install_function(body, "async def"), 20, slot_count=20)
+    site = install_function(body, "async def", unchecked_inputs=("{pipeline}/*.pid",))
+    run_jobs(site, 20, slot_count=20)
     assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == 1 + 2
 
 

@@ -66,7 +66,8 @@ def test_forks_of_one_import_isolate_the_jobs(install_function, tmp_path, header
     ],
 )
 def test_each_job_imports_what_a_fork_would_share_or_lose(install_function, caplog, header, body, cause):
-    run_jobs(site := install_function(body, header=header), 3, slot_count=1)
+    site = install_function(body, header=header, unchecked_inputs=("{pipeline}/flats.db",))
+    run_jobs(site, 3, slot_count=1)
     assert site.list_done_jobs() == [0, 1, 2] and not site.failures and caplog.text.count(cause) == 1
 
 

@@ -18,6 +18,7 @@ from skyledger.worker.processes.supervisor import SignalFlag
 # An executor's thread sets its result shortly before it becomes idle.
 THREAD_CHECK_COUNT = 20
 THREAD_CHECK_INTERVAL_S = 0.0002
+MAX_CTIME_RESOLUTION_S = 2.0
 _EXECUTOR_LOOP = concurrent.futures.thread._worker.__code__
 
 
@@ -57,6 +58,8 @@ class Workspace:
         self._import_threads: set[threading.Thread] = set()
         self._worker_tmpdir = os.path.dirname(os.path.dirname(self._directory))
         self._reset_at_ns = 0  # The directory's change time after `_reset_times`.
+        self._settled_at = 0.0  # From then on, any change of the directory gives it another change time.
+        self._is_known_empty = False  # Whether it has been listed since then.
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)  # Before the current job.
         self.has_sigterm = False
         self.has_subprocess = False  # Whether a job has had one since the last reply.
@@ -81,13 +84,21 @@ class Workspace:
         """Creating or removing an entry changes the modification time, even within one clock tick."""
         os.utime(self._directory, (0, 0))
         self._reset_at_ns = os.stat(self._directory).st_ctime_ns
+        self._settled_at, self._is_known_empty = time.monotonic() + MAX_CTIME_RESOLUTION_S, False
 
     def _is_directory_unused(self) -> bool:
-        """A program such as `tar` can restore the modification time."""
+        """A program such as `tar` can restore the modification time. A tracer makes each listing slow."""
         try:
             status = os.stat(".")
             state = os.getcwd(), status.st_mtime, status.st_ctime_ns, status.st_mode
-            return state == (self._directory, 0, self._reset_at_ns, self._mode) and not os.listdir()
+            if state != (self._directory, 0, self._reset_at_ns, self._mode):
+                return False
+            if not self._is_known_empty:
+                is_settled = time.monotonic() > self._settled_at
+                if os.listdir():
+                    return False
+                self._is_known_empty = is_settled
+            return True
         except OSError:
             return False
 
