@@ -18,7 +18,12 @@ from skyledger.config.scenario import Scenario
 from skyledger.plan.builder import build_plan
 
 STAGES = {
-    "function": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job"),
+    "function": StageConfig(
+        IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job", shares_module_state=True
+    ),
+    "forked_function": StageConfig(
+        IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job"
+    ),  # Needs a low --scale.
     "batch_function": StageConfig(IMAGE_OUTPUTS, batch_function="benchmarks.pipelines:echo_batch"),
     "async_sleep": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job_after_sleep"),
     "20_mb": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_large_image"),

@@ -1,0 +1,38 @@
+# A fork for each job of a function
+
+**Problem.** A child ran one job after another, and [hashed the pipeline's globals](bug-module-state-reaches-next-job.md) in between.
+That took 660 lines with a rule for each compiled class, and could not see a library's state.
+
+| Option | Verdict |
+| --- | --- |
+| One server for the stage imports the pipeline, and forks all slots' jobs | Not built: concurrent jobs would share file offsets, and an import that a fork cannot copy would have to repeat the libraries too |
+| Each slot's child imports the pipeline, and forks its jobs in turn | Chosen. Offsets can be restored, and the child is replaced cheaply, because the libraries are preloaded |
+| Reseed a module's generators in each fork | Not built: a generator does not tell whether its seed was fixed. The first fork equals a new import, so it compares the generators afterwards, and only a job that drew ends the child |
+
+## What a fork breaks
+
+| State of the import | Handling |
+| --- | --- |
+| OpenBLAS's and Arrow's threads | They restart after a fork. Arrow's have no names, so a trial fork shows how many the same operation leaves |
+| Other threads, sockets, pipes, shared memory, a file open for reading and writing | Each job repeats the import. libgomp's pool was detected so |
+| A file open for reading; buffered writes | The offset is restored; they are flushed before the first fork and after each job |
+
+Wrong guess: that reading Parquet from a buffer starts both of Arrow's pools. It starts only one, so a reference table counted as a foreign thread. The trial now reads a CSV stream.
+pyarrow imports pandas on its first conversion of a list, which each fork would repeat. After one such job, the stage's children import it first.
+
+## Tiny jobs
+
+One slot against a fake site, on two or three cores at a load average of 50 to 70. The function is empty. Milliseconds for each job, in three runs; the first and fourth rows alternated with 673fd7c.
+A run has 600 forked jobs or 12,000 others, and includes a final poll of about a second, which is 1.8 or 0.09 ms of each figure.
+
+| Mode | 673fd7c | Now |
+| --- | --- | --- |
+| Default | 2.1, 2.2, 2.0 | 23.0, 23.9, 23.7 |
+| `observe = false` | | 16.1, 18.0, 15.5 |
+| `shares_module_state`, `observe = false` | | 0.125, 0.132, 0.130 |
+| `shares_module_state`, first version | 0.127, 0.136, 0.126 | 1.20, 1.21, 1.08 |
+| `shares_module_state` | | 0.49, 0.51, 0.48 |
+
+So a fork costs about 14 ms, and its observation 7 ms more. In one process, the tracer stopped the two listings of the working directory after each job.
+They are now skipped once its ctime is too old for a change to share it. Two calls of `stat` remain.
+`benchmarks.function_overhead` gave no usable comparison on four such cores: several runs exceeded their timeout of 90 s.
