@@ -26,7 +26,7 @@ async def test_inputs_come_from_any_site_and_from_unsealed_blocks(cluster: Simul
     await cluster.submit_campaign()
     await wait_until_blocked(cluster)
     stage = FunctionStage(plan.pipeline.patch, read_inputs, CallStyle.SYNC)
-    pipeline, read_blocks, values = Pipeline(plan.pipeline, None, {"patch": stage}), set(), []
+    pipeline, read_blocks, values = Pipeline(plan.pipeline, {"patch": stage}, None), set(), []
     for block in range(plan.graph.shard_count):
         shard = expander.expand_shard(block)
         for job in range(plan.graph.job_counts[block]):
