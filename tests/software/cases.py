@@ -64,6 +64,7 @@ CHANGES = {
     "touched-then-read": ("touch $ROOT/a; cat $ROOT/a", {}, {"a": "2"}),
     "created-exclusively-then-read": ("py:import contextlib\nwith contextlib.suppress(OSError): (ROOT / 'a').open('x').close()\nprint((ROOT / 'a').read_text())", {}, {"a": "2"}),
     "linked-then-read": ("ln -s $ROOT/a $ROOT/current 2>/dev/null; cat $ROOT/current", {"a": "1", "b": "2"}, {"current": "->b"}),
+    "link-under-long-tmpdir": ("T=/proc/$$/cwd; ln -s $ROOT/current/flat $T/flat; cat $T/flat", {"v1/flat": "1", "v2/flat": "2", "current": "->v1"}, {"current": "->v2"}),
     "default-then-replaced": ("[ -e $ROOT/flat ] || echo 1 > $ROOT/flat; cat $ROOT/flat", {}, {"flat": "2"}),
 }
 

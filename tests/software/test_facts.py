@@ -288,3 +288,14 @@ def test_too_many_facts_are_opaque_but_keep_the_own_files(site, monkeypatch):
     assert "external_inputs" in dict(attempt.record.list_opaque_facts())["record limit"]
     assert "{pipeline}/a" in attempt.record.list_files()
     assert len(attempt.observation.facts) < 150
+
+
+def test_data_under_the_bytecode_prefix_is_recorded(site):
+    site.variables["PYTHONPYCACHEPREFIX"] = str(site.root / "scratch")
+    site.write_files({"scratch/flat": "1", "lib/fit.py": ""})
+    attempt = site.run_job("py:import fit; print((ROOT / 'scratch/flat').read_text())")
+    shutil.rmtree(site.root / "scratch")  # As on another machine.
+    site.write_files({"scratch/flat": "1"})
+    assert site.list_stale_names(attempt) == []
+    site.write_files({"scratch/flat": "2"})
+    assert site.list_stale_names(attempt) == [f"{site.root}/scratch/flat"]

@@ -9,9 +9,12 @@ from skyledger.software.collection import FactCollector
 from skyledger.software.context import Context
 from skyledger.software.digests import BYTECODE_HEADER_BYTES
 from skyledger.software.evaluation import BYTECODE_DIRECTORY
+from skyledger.software.recent import RecentSet
+from skyledger.software.records import MAX_FACT_COUNT
 from skyledger.system.file_versions import FileVersion
 
 _BYTECODE_NAME = re.compile(r"(.+?)\.[\w-]+(?:\.opt-\d)?\.pyc")
+_CACHE_FILE_NAME = re.compile(r"\.pyc(?:\.\d+)?\Z")  # Python writes it under a numbered name first.
 _HEADER = struct.Struct("<4xIII")  # The flags, then the source's mtime in seconds and its size.
 _CHECKED_HASH_FLAGS = 3  # Python itself compares the source's hash (PEP 552).
 _UINT32_MASK = 0xFFFFFFFF
@@ -23,12 +26,16 @@ class BytecodeRule:
     def __init__(self, context: Context, get_collector: Callable[[], FactCollector]) -> None:
         prefix = context.variables.get("PYTHONPYCACHEPREFIX", "")
         self._cache_prefixes = (f"{os.path.normpath(prefix)}/",) if prefix.startswith("/") else ()
+        self._cache_directories = RecentSet[str](MAX_FACT_COUNT)  # Python creates the missing ones.
         self._get_collector = get_collector
         self._sources: dict[int, tuple[str, FileVersion]] = {}  # Each thread's latest `stat` of a `.py`.
 
     def is_in_cache(self, path: str) -> bool:
-        path += "/"
-        return f"/{BYTECODE_DIRECTORY}/" in path or path.startswith(self._cache_prefixes)
+        """`PYTHONPYCACHEPREFIX` may name a directory that also holds data."""
+        return f"/{BYTECODE_DIRECTORY}/" in f"{path}/" or (
+            f"{path}/".startswith(self._cache_prefixes)
+            and (path in self._cache_directories or bool(_CACHE_FILE_NAME.search(path)))
+        )
 
     def note_source(self, pid: int, path: str, version: FileVersion) -> None:
         self._sources[pid] = path, version
@@ -40,6 +47,9 @@ class BytecodeRule:
         """The importer calls `stat` on a source, and then opens its bytecode. None means that this failed."""
         if not (match := _BYTECODE_NAME.fullmatch(os.path.basename(path))):
             return
+        directory = path
+        while self._cache_prefixes and (directory := directory.rpartition("/")[0]):
+            self._cache_directories.add(directory)
         collector = self._get_collector()
         source_path, version = self._sources.pop(pid, ("", None))
         if version is None or os.path.basename(source_path) != f"{match[1]}.py":

@@ -14,6 +14,7 @@ from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher
 from skyledger.software.evaluation import (
     ACCESS_MODES,
+    BYTECODE_DIRECTORY,
     NO_LINK,
     describe_mode,
     encode_listing,
@@ -122,7 +123,7 @@ class Recorder:
         """`readdir` ends with an empty `getdents`, so equal versions at both calls enclose the listing."""
         descriptor_path = tracee.get_descriptor_path(descriptor)
         path = self._selector.resolve_directory(os.readlink(descriptor_path))
-        if not path or self._is_in_container(tracee) or self._bytecode.is_in_cache(path):
+        if not path or self._is_in_container(tracee) or BYTECODE_DIRECTORY in path.split("/"):
             return
         if self._collector.get_name(path) and not path.endswith(_DELETED_SUFFIX):
             version = get_file_version(os.stat(descriptor_path))
