@@ -9,7 +9,10 @@ import subprocess
 
 import pytest
 
+from skyledger.pipeline.loader import build_stage_context
 from skyledger.software import collection, records
+from skyledger.software.reuse import find_stale_fact
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from tests.software.attempts import PAUSE, SHELL, list_conflicts, requires_tracing
 from tests.software.cases import CHANGES, IRRELEVANT_CHANGES
 
@@ -299,3 +302,24 @@ def test_data_under_the_bytecode_prefix_is_recorded(site):
     assert site.list_stale_names(attempt) == []
     site.write_files({"scratch/flat": "2"})
     assert site.list_stale_names(attempt) == [f"{site.root}/scratch/flat"]
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "declared_names", "expected"),
+    [
+        ({"WINDOW": "5"}, {"WINDOW": "7"}, None, "env.WINDOW"),
+        ({"ENVIRONMENT": "test"}, {"ENVIRONMENT": "production"}, None, "env.ENVIRONMENT"),
+        ({"COLUMNS": "ra,dec"}, {"COLUMNS": "ra"}, None, "env.COLUMNS"),
+        ({"TEMP": "-100"}, {"TEMP": "-95"}, None, "env.TEMP"),
+        ({"HOST": "a"}, {"HOST": "b"}, ("HOST",), "env.HOST"),
+        ({"ENVIRONMENT": "BATCH", "TMP": "/a"}, {"WINDOW": "1", "STY": "7", "COLUMNS": "80"}, None, None),
+    ],
+)
+def test_setting_with_the_name_of_a_system_variable_decides_reuse(before, after, declared_names, expected):
+    stage = StageSpec(("image",), command=("true",), variables=declared_names)
+    first, second = (
+        build_stage_context(PipelineSpec("1", stage, stage), "image", None, variables, b"key")
+        for variables in (before, after)
+    )
+    fact = find_stale_fact(records.Record(first.declared_facts), second)
+    assert (fact and fact.name) == expected

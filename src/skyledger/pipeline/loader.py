@@ -94,6 +94,7 @@ def build_stage_context(
         key,
         tuple(name for name in stage.unchecked_inputs if not name.startswith("row.")),
         stage.environment and _identify_environment(stage.environment, directory),
+        stage.variables or (),
     )
 
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from skyledger.software.exclusions import FIXED_EXCLUSIONS, NameFilter
+from skyledger.software.exclusions import NameFilter, is_system_variable
 from skyledger.software.records import (
     ENVIRONMENT_KEY,
     PACKAGE_LABEL,
@@ -27,6 +27,7 @@ class Context:
     key: bytes = b""  # Keeps a reader of a release from guessing the values of variables.
     unchecked: tuple[str, ...] = ()  # The stage's `unchecked_inputs`.
     environment: str | None = None  # Identifies the stage's declared `environment`.
+    declared_variables: tuple[str, ...] = ()  # The stage's `variables`, which no fixed exclusion covers.
 
     def label_path(self, path: str) -> str:
         """Return the name of `path` in records, which does not change when its root moves."""
@@ -53,7 +54,8 @@ class Context:
         facts = {} if self.environment is None else {ENVIRONMENT_KEY: self.environment}
         for variable, value in self.variables.items():
             name = f"env.{variable}"
-            if not (FIXED_EXCLUSIONS.find_pattern(name) or self.find_unchecked_pattern(name)):
+            is_fact = variable in self.declared_variables or not is_system_variable(variable, self.variables)
+            if is_fact and not self.find_unchecked_pattern(name):
                 text = f"{variable}={':'.join(map(self.label_path, value.split(':')))}"
                 facts["variable", name] = hmac.digest(self.key, os.fsencode(text), "sha256")[:16].hex()
         return facts

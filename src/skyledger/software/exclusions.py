@@ -1,7 +1,7 @@
 """The names that are no facts: a fixed list, and the stage's `unchecked_inputs`."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 # With `environment`, the operator's declaration stands for these, except for /usr/local.
 SYSTEM_PATH = re.compile(r"/(?:bin|sbin|lib|lib32|lib64|etc|usr(?!/local(?:/|$)))(?:/|$)")
@@ -18,15 +18,17 @@ _FONT_CACHES = "{home}/.cache/matplotlib {home}/.cache/fontconfig /var/cache/fon
 _BATCH_VARIABLES = """
     SLURM* SBATCH_* SRUN_* SALLOC_* PBS_* SGE_* LSF_* LSB_JOB* LSB_DJOB_* LSB_HOSTS LSB_MCPU_HOSTS LSB_QUEUE
     LSB_SUB* LSB_EXEC_* LSB_BATCH_JID LSB_AFFINITY_HOSTFILE LSB_RANK_HOSTFILE _CONDOR_* BATCH_SYSTEM
-    ENVIRONMENT PMI_* PMIX_* OMPI_* PRTE_* HYDRA_* I_MPI_HYDRA_* CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES
+    PMI_* PMIX_* OMPI_* PRTE_* HYDRA_* I_MPI_HYDRA_* CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES
     GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK OMP_NUM_THREADS OPENBLAS_NUM_THREADS MKL_NUM_THREADS SKYLEDGER_*
-    TMPDIR TMP TEMP
+    TMPDIR
 """
 _LOGIN_VARIABLES = """
     _ USER LOGNAME HOST HOSTNAME MAIL PWD OLDPWD SHLVL SSH_* SUDO_* XDG_SESSION_* XDG_RUNTIME_DIR DBUS_*
-    DISPLAY TERM COLORTERM COLUMNS LINES LS_COLORS TMUX TMUX_PANE STY WINDOW KRB5CCNAME X509_USER_PROXY
+    TERM COLORTERM LS_COLORS TMUX TMUX_PANE STY KRB5CCNAME X509_USER_PROXY
     INVOCATION_ID JOURNAL_STREAM SYSTEMD_EXEC_PID NOTIFY_SOCKET MEMORY_PRESSURE_* PYTEST_CURRENT_TEST
 """
+# A pipeline may use these names for its settings, so they are excluded only with the system's kind of value.
+_SYSTEM_ASSIGNMENT = re.compile(r"ENVIRONMENT=BATCH|TE?MP=/.*|(?:COLUMNS|LINES)=\d+|DISPLAY=.*:[\d.]+")
 # Libraries create these on first use. The files in them are facts, but the directories themselves are not.
 CREATED_DIRECTORIES = frozenset(
     f"{{home}}/{name}"
@@ -59,3 +61,12 @@ FIXED_EXCLUSIONS = NameFilter(
         *(f"env.{name}" for name in f"{_BATCH_VARIABLES} {_LOGIN_VARIABLES}".split()),
     ]
 )
+
+
+def is_system_variable(name: str, variables: Mapping[str, str]) -> bool:
+    """Whether a batch system or a login has set it. GNU Screen sets `WINDOW` together with `STY`."""
+    return bool(
+        FIXED_EXCLUSIONS.find_pattern(f"env.{name}")
+        or _SYSTEM_ASSIGNMENT.fullmatch(f"{name}={variables[name]}")
+        or (name == "WINDOW" and "STY" in variables)
+    )

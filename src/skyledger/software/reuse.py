@@ -60,7 +60,8 @@ def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iter
 
 
 def _is_excluded(name: str, context: Context) -> bool:
-    return bool(context.find_unchecked_pattern(name) or FIXED_EXCLUSIONS.find_pattern(name))
+    is_fixed = FIXED_EXCLUSIONS.find_pattern(name) and not name.startswith("env.")  # See `declared_facts`.
+    return bool(is_fixed or context.find_unchecked_pattern(name))
 
 
 def _describe_change(aspect: str, recorded_value: str, current_value: str) -> str:
