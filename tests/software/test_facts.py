@@ -11,6 +11,7 @@ import pytest
 
 from skyledger.pipeline.loader import build_stage_context
 from skyledger.software import collection, records
+from skyledger.software.conflicts import ConflictDetector
 from skyledger.software.reuse import find_stale_fact
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from tests.software.attempts import PAUSE, SHELL, list_conflicts, requires_tracing
@@ -323,3 +324,35 @@ def test_setting_with_the_name_of_a_system_variable_decides_reuse(before, after,
     )
     fact = find_stale_fact(records.Record(first.declared_facts), second)
     assert (fact and fact.name) == expected
+
+
+def test_program_that_shadows_one_of_the_pipeline_conflicts(site):
+    site.write_files({f"pipeline/{band}/fit": f"{SHELL}echo {band}" for band in "gr"})
+    site.write_files({"copy/fit": f"{SHELL}echo g", "old/fit": f"{SHELL}echo old"})
+    own, other_own, copy, old = (
+        site.run_job("PATH=$ROOT/$1:$PATH; fit", job_number=directory).record
+        for directory in ("pipeline/g", "pipeline/r", "copy", "old")
+    )
+    assert list_conflicts(own, other_own) == list_conflicts(own, copy) == []
+    assert list_conflicts(own, old) == list_conflicts(old, own) == ["program fit"]
+
+
+@pytest.mark.parametrize(
+    ("source", "change", "expected"),
+    [
+        ("[ -d $ROOT/pipeline/extra ]", {"pipeline/extra/a": ""}, "extra"),
+        ("[ -x $ROOT/pipeline/hook ]", {"pipeline/hook": "0123456789"}, "hook"),
+        ("[ -s $ROOT/pipeline/hook ]", {"pipeline/hook": ""}, "hook"),
+        ("cd $ROOT/pipeline/lib; cat gain", {"pipeline/lib": "->v2"}, "lib/gain"),
+        ("py:(Path(__file__).parent / 'lib/gain').resolve().read_text()", {"v1/gain": "2"}, "lib/gain"),
+        ("cd $ROOT/pipeline/lib; cat gain", {"pipeline/lib": "->copy"}, None),
+    ],
+)
+def test_sites_must_agree_on_probed_and_linked_own_files(site, source, change, expected):
+    site.write_files({"v1/gain": "1", "copy/gain": "1", "v2/gain": "2"})
+    site.write_files({"pipeline/lib": "->v1", "pipeline/hook": SHELL})
+    detector = ConflictDetector(own_files_only=True)
+    detector.add_record(site.run_job(source).record, "lyra")
+    site.write_files(change)
+    names = [item.name for item in detector.add_record(site.run_job(source).record, "westhaven")]
+    assert names == ([f"{{pipeline}}/{expected}"] if expected else [])

@@ -13,7 +13,7 @@ from skyledger.protocol.software import (
     SoftwareUse,
     UseKey,
 )
-from skyledger.software.conflicts import Conflict, ConflictDetector, select_own_contents
+from skyledger.software.conflicts import Conflict, ConflictDetector, select_shared_facts
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.records import Record
 from skyledger.software.selection import select_facts
@@ -90,7 +90,7 @@ class SoftwareComparison:
                 own_files=not rule.waives_own_files,
                 environment=not use.is_accepted_by(rule.reuse_environments),
             )
-        if new_names := {(group, name) for _, name in select_own_contents(record)} - self._own_names:
+        if new_names := {(group, name) for _, name in select_shared_facts(record)} - self._own_names:
             self._own_names |= new_names
             self.own_file_uses.append(use)
         for scope in (group, ("", *group[1:])):

@@ -10,7 +10,7 @@ from skyledger.software.evaluation import LISTING_SUFFIXES, NO_LINK, evaluate_fa
 from skyledger.software.exclusions import CREATED_DIRECTORIES
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
-from skyledger.software.records import ABSENT, MAX_FACT_COUNT, Facts, is_own_name
+from skyledger.software.records import ABSENT, MAX_FACT_COUNT, OWN_LABELS, Facts, is_own_name
 from skyledger.system.file_versions import read_file_version
 
 MAX_HASHED_BYTES = 64 << 30  # The job waits while its file is hashed.
@@ -129,17 +129,32 @@ class FactCollector:
     def build_observation(self, ends_job: bool, open_paths: frozenset[str] | None) -> Observation:
         self._settle_writable_paths()
         self._settle_written_paths(self._selector.take_written_paths(ends_job))
+        self._add_linked_own_files()
         qualify_name = functools.cache(_qualify_directory)
         for path, role in self._roles.items():
-            # `submit`'s record already determines the pipeline's own files.
-            if self.get_value("content", path) and not is_own_name(name := self.get_name(path)):
+            if self.get_value("content", path):
                 directory, file_name = os.path.split(path)
                 package = "" if role == "program" else qualify_name(directory)
-                self._facts["role", name] = f"{role} {package}{file_name}"
+                self._facts["role", self.get_name(path)] = f"{role} {package}{file_name}"
         self._facts |= {("unchecked", pattern): "" for pattern in self._selector.used_patterns}
         self._selector.used_patterns.clear()
         self._selector.revisited_paths.clear()
         return Observation(self._facts, self._read_files, frozenset(self._changed_names), open_paths)
+
+    def _add_linked_own_files(self) -> None:
+        """After `chdir` or `realpath`, a job names own files without the links that lead to them."""
+        links = self._selector.own_links
+        for (aspect, name), value in self._facts.items():
+            if aspect in ("link", "target") and value != NO_LINK and is_own_name(name):
+                real_path = os.path.realpath(path := self._context.expand_label(name))
+                if not is_own_name(self._context.label_path(real_path)):
+                    links[real_path] = path
+        for path, file in list(self._read_files.items()) if links else ():
+            if self.get_name(path).startswith((*OWN_LABELS, "{prefix}", "{base_prefix}")):
+                continue
+            for real_path, link_path in links.items():
+                if f"{path}/".startswith(f"{real_path}/"):
+                    self.add_fact("content", link_path + path[len(real_path) :], file.digest)
 
     def _settle_writable_paths(self) -> None:
         """Discarding an attempt for its own change would repeat for ever. No job may edit the pipeline."""

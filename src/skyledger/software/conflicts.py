@@ -40,7 +40,7 @@ class Conflict(Generic[Source]):
 class ConflictDetector(Generic[Source]):
     """A record costs time in proportion to its facts. Each name is reported once.
 
-    With `own_files_only`, only the contents of the pipeline's own files count, as between sites.
+    With `own_files_only`, only the pipeline's own files count, as between sites.
     """
 
     def __init__(self, unchecked: Iterable[str] = (), *, own_files_only: bool = False) -> None:
@@ -51,7 +51,7 @@ class ConflictDetector(Generic[Source]):
         self._values: dict[FactKey, tuple[str, Source]] = {}
         self._listings: dict[str, tuple[dict[str, str], Source]] = {}
         self._probes: dict[str, dict[str, tuple[bool, Source]]] = defaultdict(dict)  # By directory and entry.
-        self._role_contents: dict[str, dict[frozenset[str], Source]] = defaultdict(dict)
+        self._role_contents: dict[str, dict[tuple[frozenset[str], bool], Source]] = defaultdict(dict)
         self._first_variables: tuple[set[str], Source] | None = None
 
     @property
@@ -71,7 +71,7 @@ class ConflictDetector(Generic[Source]):
         return conflicts
 
     def _compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
-        for key, value in (select_own_contents(record) if self._own_files_only else record.facts).items():
+        for key, value in (select_shared_facts(record) if self._own_files_only else record.facts).items():
             aspect, name = key
             if aspect in PATH_ASPECTS or aspect == "variable" or key == ENVIRONMENT_KEY:
                 if (first := self._values.get(key)) is None:
@@ -104,24 +104,43 @@ class ConflictDetector(Generic[Source]):
                 yield name, listing[1]
 
     def _compare_roles(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
-        """One attempt may run two programs of one name, and another only one of them. That is no conflict."""
-        digests_by_role = defaultdict(set)
+        """One attempt may run two programs of one name, and another only one of them. That is no conflict.
+
+        Nor are two of the pipeline's own files, which `submit`'s record determines.
+        """
+        digests_by_role, outside_roles = defaultdict(set), set()
         for (aspect, name), role in record.facts.items():
             if aspect == "role" and not self._filter.find_pattern(name):
                 digests_by_role[role].add(record.facts.get(("content", name), ABSENT))
+                if not is_own_name(name):
+                    outside_roles.add(role)
         for role, digests in digests_by_role.items():
-            earlier = self._role_contents[role]
-            if role not in self._conflicts and frozenset(digests) not in earlier:
-                for other_digests, other_source in earlier.items():
-                    if not (digests <= other_digests or other_digests <= digests):
+            earlier, is_own = self._role_contents[role], role not in outside_roles
+            if role not in self._conflicts and (key := (frozenset(digests), is_own)) not in earlier:
+                for (other_digests, is_other_own), other_source in earlier.items():
+                    if not (
+                        (is_own and is_other_own) or digests <= other_digests or other_digests <= digests
+                    ):
                         yield role, other_source
-                earlier[frozenset(digests)] = source
+                earlier[key] = source
 
     def _compare_variable_names(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
         if names := {name for aspect, name in record.facts if aspect == "variable"}:
             self._first_variables = self._first_variables or (names, source)
             first_names, first_source = self._first_variables
             yield from ((name, first_source) for name in sorted(names ^ first_names))
+
+
+def select_shared_facts(record: Record) -> Facts:
+    """Return the facts that all sites must have in common. A job may only probe an own file."""
+    facts = select_own_contents(record)
+    for (aspect, name), value in record.facts.items():
+        if is_own_name(name):
+            if aspect in ("size", "searchable"):
+                facts[aspect, normalize_own_name(name)] = value
+            elif (aspect, value) == ("type", "directory"):
+                facts["content", normalize_own_name(name)] = value
+    return facts
 
 
 def select_own_contents(record: Record) -> Facts:
