@@ -147,3 +147,27 @@ def test_only_a_file_that_the_job_uses_contradicts_the_submission(tmp_path, sour
     write_files(site.pipeline_directory, change)
     problem = own_files.find_contradiction(site.run_job(source, job_number=2).record)
     assert f"{os.fspath(site.pipeline_directory)}/{expected}" in problem if expected else problem is None
+
+
+@pytest.mark.parametrize("name", ["stamp", "stamp/cut.py", "release.json", "cluster.toml"])
+def test_unobserved_jobs_depend_on_a_directory_with_the_name_of_a_marker(directory, name):
+    write_files(directory, {f"flats/{name}": "{}"})
+    spec = pin_pipeline(replace(SPEC, image=replace(SPEC.image, observe=False)), directory)
+    write_files(directory, {"flats/g.fits": "2"})
+    assert "flats/g.fits has other" in OwnFiles(spec, directory).find_contradiction(UNOBSERVED_RECORD)
+
+
+def test_directories_of_a_node_and_a_release_are_omitted(directory):
+    expected = pin_pipeline(SPEC, directory)
+    files = {"node/stamp": "skyledger-stamp 0 1 {}", "dr1/release.json": '{"format": "skyledger.release.v5"}'}
+    write_files(directory, files)
+    assert is_same_pipeline(SPEC, directory, expected)
+
+
+def test_unobserved_job_is_contradicted_by_a_file_that_was_not_submitted(directory):
+    image = replace(SPEC.image, observe=False, unchecked_inputs=("{pipeline}/flats/*.png",))
+    own_files = OwnFiles(pin_pipeline(replace(SPEC, image=image), directory), directory)
+    write_files(directory, {"flats/qa.png": "", "notes.txt": ""})
+    assert own_files.find_contradiction(UNOBSERVED_RECORD) is None
+    write_files(directory, {"flats/old.fits": ""})
+    assert "flats/old.fits was not submitted" in own_files.find_contradiction(UNOBSERVED_RECORD)

@@ -18,7 +18,8 @@ from skyledger.pipeline.submission import (
     is_hidden,
 )
 from skyledger.software.digests import FileHasher
-from skyledger.software.evaluation import decode_listing, encode_module_entries
+from skyledger.software.evaluation import decode_listing, encode_module_entries, list_entries
+from skyledger.software.exclusions import NameFilter
 from skyledger.software.records import (
     ABSENT,
     PIPELINE_LABEL,
@@ -56,6 +57,9 @@ class OwnFiles:
             while "/" in name:
                 name, _, entry = name.rpartition("/")
                 self._entries[name].add(entry)
+        self._unchecked = NameFilter(
+            name for stage in spec.stages.values() for name in stage.unchecked_inputs
+        )
         self._lock = threading.Lock()
         self._results: LRUCache[str, str | None] = LRUCache(MAX_CACHED_RESULT_COUNT)  # By a record's digest.
         self._verified_versions: dict[str, FileVersion] = {}
@@ -148,6 +152,12 @@ class OwnFiles:
                 self._verified_versions[name] = file.version
             else:
                 yield name, _DIFFERENT
+        for directory in self._entries.keys() - {PIPELINE_LABEL}:
+            if path := self._locate_file(directory):
+                with contextlib.suppress(OSError):  # The loop above has reported its files.
+                    for name, problem in self._compare_listing(directory, list_entries(str(path))):
+                        if not any(map(self._unchecked.find_pattern, (name, str(self._locate_file(name))))):
+                            yield name, problem
 
     def _format_problem(self, problems: Iterator[tuple[str, str]]) -> str | None:
         for name, problem in problems:

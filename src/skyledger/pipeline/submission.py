@@ -22,10 +22,11 @@ MAX_FILE_BYTES = 64 << 20
 MAX_TOTAL_BYTES = 1 << 30
 OMITTED_ASPECT = "omitted"
 OVER_LIMIT = "over the limit"
-# A directory with one of these is a run's output, a release, a cluster's or a node's, or an environment.
-_MARKER_NAMES = frozenset(
-    (".skyledger-run", "release.json", "cluster.toml", "stamp", "pyvenv.cfg", "conda-meta")
-)
+# A directory with one of these is a run's output or an environment.
+_MARKER_NAMES = (".skyledger-run", "pyvenv.cfg", "conda-meta")
+# Those of a node and of a release have common names, so the start of the file must match too.
+_MARKER_TEXTS = {"stamp": b"skyledger-stamp", "release.json": b"skyledger.release"}
+_MARKER_TEXT_BYTES = 256
 _LOG_SUFFIXES = (".log", ".out", ".err")
 
 
@@ -93,7 +94,7 @@ class _DirectoryWalk:
     def _add_directory(self, name: str, path: Path, ancestors: frozenset[Path]) -> str | None:
         if (real_path := path.resolve()) in ancestors:
             return "a cycle of links"
-        if ancestors and any(os.path.lexists(path / marker) for marker in _MARKER_NAMES):
+        if ancestors and self._is_other_directory(path):
             return "not part of the pipeline"
         remaining_count = MAX_ENTRY_COUNT - self._entry_count
         with os.scandir(path) as entries:
@@ -108,6 +109,16 @@ class _DirectoryWalk:
             if is_own_name(child_name := f"{name}/{entry_name}"):
                 self._pending.append((child_name, path / entry_name, ancestors | {real_path}))
         return None
+
+    def _is_other_directory(self, path: Path) -> bool:
+        """A pipeline's settings may be beside a cluster file, and only a tracer would record them."""
+        names = _MARKER_NAMES if self._is_exhaustive else (*_MARKER_NAMES, "cluster.toml")
+        for name, text in _MARKER_TEXTS.items():
+            if (path / name).is_file():
+                with (path / name).open("rb") as file:
+                    if text in file.read(_MARKER_TEXT_BYTES):
+                        return True
+        return any(os.path.lexists(path / name) for name in names)
 
 
 def _list_campaign_paths(path: Path) -> list[Path]:
