@@ -1,5 +1,6 @@
 """What a traced job reads decides its reuse, and whether it can be published with another."""
 
+import hashlib
 import os
 import py_compile
 import shutil
@@ -356,3 +357,13 @@ def test_sites_must_agree_on_probed_and_linked_own_files(site, source, change, e
     site.write_files(change)
     names = [item.name for item in detector.add_record(site.run_job(source).record, "westhaven")]
     assert names == ([f"{{pipeline}}/{expected}"] if expected else [])
+
+
+def test_password_file_decides_reuse_without_its_plain_digest(site):
+    (path := site.root / "password").touch(0o600)
+    path.write_text("hunter2")
+    attempt = site.run_job("cat $ROOT/password")
+    assert hashlib.sha256(b"hunter2").hexdigest() not in str(attempt.record.facts)
+    assert site.list_stale_names(attempt) == []
+    path.write_text("hunter3")
+    assert site.list_stale_names(attempt) == [str(path)]

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from skyledger.software.context import Context
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher, HashedFile
-from skyledger.software.evaluation import LISTING_SUFFIXES, NO_LINK, evaluate_fact
+from skyledger.software.evaluation import LISTING_SUFFIXES, NO_LINK, encode_contents, evaluate_fact
 from skyledger.software.exclusions import CREATED_DIRECTORIES
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
@@ -76,12 +76,12 @@ class FactCollector:
         """Record the file at `readable_path` under each of `paths`."""
         if not (names := {path: name for path in paths if path and (name := self.get_name(path))}):
             return None
-        if os.stat(readable_path).st_size > MAX_HASHED_BYTES:
+        if (status := os.stat(readable_path)).st_size > MAX_HASHED_BYTES:
             self.add_opaque_fact(min(names.values()), f"it exceeds {MAX_HASHED_BYTES >> 30} GiB")
             return None
         file = self._hasher.hash_file(readable_path)
         for path, name in names.items():
-            self.add_fact("content", path, file.digest)
+            self.add_fact("content", path, encode_contents(file.digest, status, path, self._context))
             if self._read_files.setdefault(path, file).version != file.version:
                 self._changed_names.add(name)
         return file

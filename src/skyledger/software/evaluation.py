@@ -2,6 +2,7 @@
 
 import errno
 import hashlib
+import hmac
 import os
 import stat
 from collections.abc import Iterable, Mapping
@@ -9,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from skyledger.software.context import Context
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher
 from skyledger.software.exclusions import DISTRIBUTION_PATH
-from skyledger.software.records import ABSENT
+from skyledger.software.records import ABSENT, is_own_name
 
 ACCESS_MODES = {"readable": os.R_OK, "writable": os.W_OK, "searchable": os.X_OK}
 # The entries that each kind of listing includes, by the end of their names.
@@ -22,6 +23,7 @@ NO_LINK = "none"
 BYTECODE_DIRECTORY = "__pycache__"
 HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
 MAX_LISTING_LENGTH = 16 << 10
+MAX_SECRET_BYTES = 4 << 10
 
 
 def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) -> str:
@@ -29,9 +31,11 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
     try:
         match aspect:
             case "content" | "bytecode":
-                if not stat.S_ISREG(os.stat(path).st_mode):
+                if not stat.S_ISREG((status := os.stat(path)).st_mode):
                     return ABSENT
-                return hasher.hash_file(path, BYTECODE_HEADER_BYTES * (aspect == "bytecode")).digest
+                if aspect == "bytecode":
+                    return hasher.hash_file(path, BYTECODE_HEADER_BYTES).digest
+                return encode_contents(hasher.hash_file(path).digest, status, path, context)
             case "type":
                 return describe_mode(os.stat(path).st_mode)
             case "size":
@@ -49,6 +53,14 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
                 return encode_listing(aspect, list_entries(path))
     except OSError as error:
         return describe_error(error.errno or errno.EIO)
+
+
+def encode_contents(digest: str, status: os.stat_result, path: str, context: Context) -> str:
+    """A release exports the value, and the plain digest of a password file would let a reader guess it."""
+    may_be_secret = status.st_size <= MAX_SECRET_BYTES and not status.st_mode & (stat.S_IRGRP | stat.S_IROTH)
+    if may_be_secret and not is_own_name(context.label_path(path)):  # `submit` has no key.
+        return hmac.digest(context.key, digest.encode(), "sha256").hex()
+    return digest
 
 
 def describe_error(error_number: int) -> str:

@@ -2,7 +2,7 @@
 
 | Aspect | Name | Value |
 | --- | --- | --- |
-| `content`, `bytecode` | A path | A SHA-256, which omits the header of a `.pyc` |
+| `content`, `bytecode` | A path | A SHA-256, keyed for a small private file. It omits a `.pyc`'s header |
 | `type`, `size`, `link`, `target`, `readable`, `writable`, `searchable` | A path | What a call returned |
 | `names`, `pth_files`, `distributions` | A directory | All its entries, or those that Python used |
 | `module` | A directory and a module's name | The entries that Python could import |
