@@ -103,6 +103,8 @@ def _pair_origins(
     for origin in reuse.origins if reuse else ():
         matches = [item for item in pipelines if reuse and not reuse.list_differences(item, origin, stage)]
         # An update may bring other software, and a reused row does not say which version it matched.
+        # A release must still not mix software under the version that the row names.
+        matches = [item for item in matches if item.version == origin.pipeline.version] or matches
         if len(matches) == 1:
             yield matches[0], origin
 

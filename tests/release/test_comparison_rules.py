@@ -1,0 +1,22 @@
+"""Which results of a successor a release compares with each other."""
+
+from msgspec.structs import replace
+
+from skyledger.protocol.software import FindingKind, SoftwareUse, list_comparison_rules
+from skyledger.release.software_comparison import SoftwareComparison
+from skyledger.software.records import Record
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
+from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
+
+STAGE = StageSpec(("image",), command=("true",), code_digest="0")
+PIPELINE = PipelineSpec("1", STAGE, STAGE, code_digest_version=5)
+
+
+def test_update_does_not_hide_a_conflict_between_reused_and_new_results_of_one_version():
+    reuse = ReuseSpec((ReuseSource("a"),), (Origin("a", PIPELINE, ("image",)),), {"image": ("1",)})
+    comparison = SoftwareComparison(list_comparison_rules([PIPELINE, replace(PIPELINE, version="2")], reuse))
+    for reused_from, contents in (("a", "first"), (None, "second")):
+        record = Record({("content", "/flat"): contents})
+        use = SoftwareUse("lyra", "image", reused_from, "1", record.digest, None, "worker")
+        comparison.add_use(use, record.encode())
+    assert [finding.kind for finding in comparison.list_findings()] == [FindingKind.CONFLICT]
