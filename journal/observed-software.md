@@ -42,3 +42,59 @@ The differential test ran 3,000 trials as an unprivileged user: 836 changed the 
 - A release exported the plain SHA-256 of a password file that a job had read.
 
 The differential test found none of the last three; a tester who read the exclusions did. Every omission from a record is a guess of the old kind.
+# Observed software
+
+**Problem.** A job's software was guessed by parsing its shell and Python, and watched with inotify and `stat`. Four rounds of fixes grew that to
+4,700 lines, and each tester still found a stale reuse or a mixed release. Code can name a file in unlimited ways, but reads it through about 35 system calls.
+
+**Decision.** Trace those calls with ptrace and a seccomp filter, through `ctypes`, and record what each returned. Reuse evaluates a record again, and a release compares records.
+
+| Option | Outcome |
+| --- | --- |
+| More parser cases | Never converged |
+| A snapshot, enforced by Landlock or a mount namespace | In a prototype, a denied `source` or `glob` exited 0 with another result. Landlock allows `stat` |
+| seccomp notification, fanotify, audit hooks | They see no results, no `stat`, or no other programs |
+| One tracer for a fork server's whole tree | Designed, then dropped unmeasured: one thread would serve all slots, and one hash or hung mount would delay them all |
+| Each supervisor traces its own child | Chosen. A filter is inherited for ever, so the fork server's imports are traced without one, and its tracer then exits |
+
+## Smaller decisions
+
+- **The import hook reports, and changes no lookup.** The prototype's made the importer probe five names in each directory. This one keeps Python's listing, and sends the matching entries.
+- **Closed imports are checked once a second for each machine.** They cannot affect a job any more. Open, mapped and own files are checked at every completion.
+- **One name with two contents** conflicts only if neither attempt's set of contents includes the other's, because one job may run two programs called `python`.
+- **A job's own change makes a file opaque.** Discarding an attempt for its own append or hard link would repeat for ever.
+- **`submit`'s record is strict.** A file that a job uses, and that was not submitted, stops the worker. The alternative let a site's leftover calibration into a release.
+- **The digest table** is a file in `/dev/shm` with a checksum in each slot and no lock, so a stopped process blocks nobody.
+
+## Measurements
+
+x86-64, ext4, one core of a machine with a load average near 65. CPU seconds of three alternating runs, after one that filled the digest table.
+
+| Command | Plain | Traced | Facts | Record | Check before completion | Reuse check |
+| --- | --- | --- | --- | --- | --- | --- |
+| bash wrapper | 0.02 to 0.03 | 0.09 to 0.11 | 155 | 2 KiB | 0.5 ms | 9 ms |
+| Python with astropy, pandas and scipy | 1.9 to 2.1 | 4.3 to 5.2 | 9,422 | 114 KiB | 10 ms | 270 ms |
+| Python with matplotlib | 0.8 to 1.0 | 1.5 to 1.7 | 2,677 | 38 KiB | 2 ms | 53 ms |
+| `conda activate`, then numpy | 0.7 to 0.8 | 2.0 to 2.5 | 5,882 | 89 KiB | 5 ms | 210 ms |
+| `conda run` | 2.9 to 3.0 | 7.8 to 8.8 | 6,732 | 100 KiB | 4 ms | 175 ms |
+
+None gave a conflict, an opaque fact or a discarded attempt. The worker also spends up to 9 ms unpickling a command's facts.
+`conda activate` gave three records in four runs. Two had full listings of the standard library, probably from a helper process that was killed before the hook loaded.
+
+In 3,000 differential trials as an unprivileged user, 836 changes altered the output, and none was reused. 93 trials were discarded or opaque, and prove nothing.
+
+## Wrong guesses
+
+- *A hash-based `.pyc` may be stale.* Python verifies a checked one itself. conda rewrites `numpy/__config__.py` when it installs it, so the first two jobs conflicted.
+- *What a job creates is private.* After `mkdir -p overrides; ls overrides` or `touch gain; cat gain`, the creator had no fact, and was reused once someone filled them in.
+  The differential test missed it, because its jobs write only to their own directory.
+- *A missing file at an `exec` stop has changed.* A killed process has no `/proc/PID/exe`, so `sleep 9 & kill -9 $!` discarded attempts.
+- *The differential test's hang was the tracer's.* The untraced run of coreutils' `realpath` never returned for the link `d -> d/e/a`.
+- *A file's inode, size and times identify it.* squashfs has no ctime, so such digests are shared only within a session. This was reasoned, not reproduced.
+
+## Not covered
+
+- Nothing ran on aarch64, whose call numbers are only compared with the kernel's headers, nor on EL8, NFS, Lustre, CVMFS or Apptainer.
+- A job that truncates a shared file and reads it back has no fact for it, even if another job has rewritten it meanwhile.
+- A job that names the pipeline's directory by its absolute path is evaluated against the new directory after a move.
+- A signal that a job takes with `sigwait` or `signalfd` causes no stop, so its sender is unknown.

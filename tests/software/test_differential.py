@@ -157,6 +157,7 @@ def check_seeds(seeds, directory):
     assert counts["changed"] >= len(seeds) / 10 and counts["reused"] >= len(seeds) / 10
 
 
+@pytest.mark.slow
 def test_no_stale_reuse(tmp_path):
     check_seeds(range(50), tmp_path)
 
