@@ -74,6 +74,7 @@ class SimulatedCluster:
         self.plan = restrict_plan(plan, settings.site_sets)
         self.has_one_plan = True  # Otherwise `plan` is that of the latest campaign.
         self.monitor = Monitor(self.config)
+        self.monitor.view.measure_clock_advance = self._measure_clock_advance
         self.pipeline = PipelineBehavior(Random(f"pipeline-{settings.seed}"), **settings.pipeline)
         create_fabric = SocketFabric if settings.has_finite_capacity else SimulatedFabric
         self.fabric = create_fabric(self.config, Random(f"network-{settings.seed}"))
@@ -140,6 +141,9 @@ class SimulatedCluster:
             for host in hosts
             if host.process and not host.disk_hang_count
         ]
+
+    def _measure_clock_advance(self, node: str, start: float, end: float) -> float:
+        return self.hosts[node].process.measure_clock_advance(start, end)
 
     def find_leader(self, site: str) -> RegistryHost | None:
         hosts = self.list_hosts(site, Role.REGISTRY)

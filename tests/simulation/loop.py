@@ -75,6 +75,7 @@ class SimulatedProcess:
         self.is_paused = False
         self.is_killed = False
         self.clock_offset_s = 0.0  # The total time for which its monotonic clock has stopped.
+        self._suspended_intervals: list[tuple[float, float]] = []  # In virtual time.
         self._suspension: tuple[float, list[tuple[float, int, _Handle]]] | None = None  # Start and timers.
         self.state_listeners: list[Callable[[], None]] = []
         self.deferred_handles: list[_Handle] = []
@@ -120,11 +121,17 @@ class SimulatedProcess:
         if self._suspension:
             loop, (started_at, timers), self._suspension = asyncio.get_running_loop(), self._suspension, None
             self.clock_offset_s += (duration_s := loop.virtual_time - started_at)
+            self._suspended_intervals.append((started_at, loop.virtual_time))
             loop.restore_timers(timers, duration_s)
         self.is_paused = False
         asyncio.get_running_loop().requeue_handles(self.deferred_handles)
         self.deferred_handles.clear()
         self._notify_listeners()
+
+    def measure_clock_advance(self, start: float, end: float) -> float:
+        """Return the seconds that its monotonic clock counted between two virtual times."""
+        overlaps = (min(end, last) - max(start, first) for first, last in self._suspended_intervals)
+        return end - start - sum(overlap_s for overlap_s in overlaps if overlap_s > 0)
 
     def block_threads(self) -> None:
         """Defer all executor calls, as when every thread of the pool waits for a hung disk."""

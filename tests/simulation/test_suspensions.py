@@ -13,8 +13,10 @@ from skyledger.store.client import StoreClient
 from skyledger.store.layout import format_staged_deletion
 from skyledger.system.clock import get_time
 from tests.simulation.cluster import CAMPAIGN, run_cluster
+from tests.simulation.invariants.view import MAX_UNMARKED_SILENCE_S
 from tests.simulation.loop import SimulatedProcess, run_simulation
-from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, SITES, Settings
+from tests.simulation.scripting import start_campaign
+from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, SITES, WESTHAVEN, Settings
 from tests.simulation.successors import build_variant_plan, submit_plan
 from tests.simulation.suspensions import Backup, suspend_stores
 from tests.store.harness import LOCAL, make_file
@@ -37,6 +39,24 @@ def test_suspended_process_loses_no_time_of_its_own_clock_or_timers():
         return await task, get_time()
 
     assert run_simulation(run_script()) == pytest.approx((10, 110))
+
+
+@pytest.mark.slow
+def test_suspended_registry_marks_a_silent_site_as_stale_by_its_own_clock():
+    async def run_script(cluster):
+        await start_campaign(cluster)
+        processes = [host.process for host in cluster.list_hosts(NORTHMOOR, Role.REGISTRY)]
+        cluster.isolate_site(WESTHAVEN)
+        for process in processes:
+            process.suspend()
+        await asyncio.sleep(2 * MAX_UNMARKED_SILENCE_S)
+        for process in processes:
+            process.resume()
+        assert not (await cluster.operators[NORTHMOOR].get_status()).sites[WESTHAVEN].stale
+        await asyncio.sleep(MAX_UNMARKED_SILENCE_S)
+        assert (await cluster.operators[NORTHMOOR].get_status()).sites[WESTHAVEN].stale
+
+    run_cluster(run_script, Settings())
 
 
 @pytest.mark.slow

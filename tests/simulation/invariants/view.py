@@ -17,6 +17,7 @@ class ViewChecker:
         self.silent_since: dict[str, float] = {}  # Sites that are isolated or destroyed.
         self.states: set[str] = set()
         self.may_be_blocked: Callable[[Status], bool] = lambda _status: True
+        self.measure_clock_advance: Callable[[str, float, float], float] = lambda _, start, end: end - start
         self._ledger = ledger
         self._registry = registry
         # By observer and campaign, then by node and accepted count: the time of the first such reply.
@@ -28,7 +29,8 @@ class ViewChecker:
         if status.state == "blocked":
             check_rule("P4", self.may_be_blocked(status), "blocked by %s", status.problems)
         for site, start in self.silent_since.items():
-            if started_at - start > MAX_UNMARKED_SILENCE_S:
+            # A node cannot measure the time for which its clock was stopped.
+            if self.measure_clock_advance(node, start, started_at) > MAX_UNMARKED_SILENCE_S:
                 is_stale = status.stale if site == status.observer else status.sites[site].stale
                 check_rule("R9", is_stale, "%s does not show silent %s as stale", status.observer, site)
         if (name := status.campaign) is None:
