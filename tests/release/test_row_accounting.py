@@ -11,17 +11,18 @@ from msgspec.structs import replace
 from skyledger.config.campaign import Policy
 from skyledger.formats.position_samples import decode_sample, encode_sample
 from skyledger.formats.rows_header import MAX_SAMPLED_ROWS
-from skyledger.plan.healpix import compute_cells, compute_positions
+from skyledger.plan.healpix import compute_cells, compute_centers, compute_positions
 from skyledger.plan.search import compute_separations
 from skyledger.release import layout
-from skyledger.release.accounting import reading, tasks
+from skyledger.release.accounting import counting, reading, tasks
 from skyledger.release.accounting.descriptions import describe_row_accounts
+from skyledger.release.accounting.model import JOB_DTYPE
 from skyledger.release.checksums import read_checksums
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import ReleaseRefusedError
 from tests.release import campaigns
-from tests.release.surveys import IMAGE_SIDE_DEG, ORDER, POINTINGS, SurveyCampaign, make_survey_plan
+from tests.release.surveys import IMAGE_SIDE_DEG, ORDER, POINTINGS, Job, SurveyCampaign, make_survey_plan
 
 ARCSECOND_DEG = 1 / 3600
 CENTRAL_PATCH = compute_cells(*POINTINGS[4], ORDER).item()
@@ -91,6 +92,58 @@ def test_pointing_error_of_a_single_image_is_no_list_of_targets(tmp_path):
     plan = make_survey_plan(tmp_path, POINTINGS[:1])
     with pytest.raises(ReleaseRefusedError, match="input_margin_arcsec"):
         SurveyCampaign(plan, list_image_sources({0: (0, -150)})).check_account()
+
+
+ISOLATED_POINTINGS = [(150, 2), (153, 2), (156, 2)]
+
+
+@pytest.mark.parametrize(("image_count", "error_arcsec"), [(1, 400), (3, 400), (3, 750)])
+def test_large_pointing_error_of_an_isolated_image_is_refused(tmp_path, image_count, error_arcsec):
+    plan = make_survey_plan(tmp_path, ISOLATED_POINTINGS[:image_count])
+    pipeline = list_image_sources({0: (error_arcsec, 0)}, ISOLATED_POINTINGS, 200)
+    with pytest.raises(ReleaseRefusedError, match="input_margin_arcsec"):
+        SurveyCampaign(plan, pipeline).check_account()
+
+
+def test_large_pointing_error_of_measured_positions_is_refused(tmp_path):
+    list_sources = list_image_sources({0: (400, 0)}, ISOLATED_POINTINGS)
+
+    def list_positions(job):
+        positions = select_nearby(job, list_sources(job), 0.15)
+        return positions + np.random.default_rng(job.patch).normal(0, 0.1 * ARCSECOND_DEG, positions.shape)
+
+    with pytest.raises(ReleaseRefusedError, match="input_margin_arcsec"):
+        SurveyCampaign(make_survey_plan(tmp_path, ISOLATED_POINTINGS), list_positions).check_account()
+
+
+def test_placeholder_rows_of_isolated_images_are_no_list_of_targets(tmp_path):
+    list_sources = list_image_sources({}, ISOLATED_POINTINGS, 100)
+    plan = make_survey_plan(tmp_path, ISOLATED_POINTINGS)
+    with pytest.raises(ReleaseRefusedError, match=r"ra = 0\.0, dec = 0\.0"):
+        SurveyCampaign(plan, lambda job: [*list_sources(job), (0, 0)]).check_account()
+
+
+@pytest.mark.parametrize("pointings", [POINTINGS[:2], [*POINTINGS[:2], (160, 2), (160.1, 2)]])
+def test_each_dithered_field_may_have_its_own_list_of_targets(tmp_path, pointings):
+    def list_targets(job):
+        return [(round(job.ra, -1), 2), (round(job.ra, -1), 2.3)]
+
+    account = SurveyCampaign(make_survey_plan(tmp_path, pointings), list_targets).check_account()
+    assert (account.row_count, account.lost_count) == (len(pointings) // 2, 0)
+
+
+def test_sources_that_only_the_owner_can_reject_are_not_lost(tmp_path):
+    """A transient is on one image only. A job lacks some images of its neighbours' stars."""
+    pointings = [(150 + 0.1 * column, 2 + 0.1 * row) for row in range(4) for column in range(4)]
+
+    def list_transients(job):
+        offsets = np.abs(STARS[::3, None] - np.array(pointings)[job.exposures]).max(axis=2)
+        return STARS[::3][np.count_nonzero(offsets < 0.499 * IMAGE_SIDE_DEG, axis=1) == 1]
+
+    expected = list_transients(Job(0, 0, 0, list(range(len(pointings)))))
+    assert SurveyCampaign(
+        make_survey_plan(tmp_path, pointings), list_transients
+    ).check_account().row_count == len(expected)
 
 
 def test_allowed_loss_is_counted_in_a_verified_export(survey_plan, tmp_path):
@@ -286,6 +339,43 @@ def test_radians_are_refused_across_an_upgrade(field_plan, version):
     )
     with pytest.raises(ReleaseRefusedError, match="in radians"):
         campaign.check_account()
+
+
+@pytest.mark.parametrize(("table", "version"), [("catalog", 3), ("catalog", 4), ("sources", 4)])
+def test_mostly_lost_rows_of_an_earlier_build_are_refused(survey_plan, table, version):
+    def list_positions(job):
+        return [(job.ra, job.dec)] if job.patch == CENTRAL_PATCH else [(job.ra + 0.2, job.dec)] * 5
+
+    campaign = SurveyCampaign(survey_plan, list_positions, table, get_rows_version=lambda _: version)
+    with pytest.raises(ReleaseRefusedError, match=r"has 1 rows.* earlier build.*not ICRS"):
+        campaign.check_account()
+
+
+def test_catalog_rows_of_an_earlier_build_do_not_make_placeholders_a_list(survey_plan):
+    campaign = SurveyCampaign(
+        survey_plan,
+        lambda job: [(0, 0)] * 9 if job.ra > 150.2 else [(job.ra, job.dec)],
+        "catalog",
+        get_rows_version=lambda job: 5 if job.ra > 150.2 else 3,
+    )
+    with pytest.raises(ReleaseRefusedError, match="lacks every row"):
+        campaign.check_account()
+
+
+@pytest.mark.parametrize("excluded_fraction", [0.0, 0.02])
+@pytest.mark.parametrize("radius_deg", [3.0, 10.0, 200.0])
+def test_lost_row_count_equals_brute_force(radius_deg, excluded_fraction):
+    generator, order = np.random.default_rng(0), 5
+    jobs = np.zeros(1000, JOB_DTYPE)
+    jobs["patch"] = generator.choice(12 * 4**order, len(jobs), replace=False)
+    jobs["row_count"] = kept = generator.integers(0, 3, len(jobs))
+    jobs["dropped_count"] = dropped = generator.integers(0, 10, len(jobs))
+    jobs["is_excluded"] = is_excluded = (generator.random(len(jobs)) < excluded_fraction) & (kept == 0)
+    ra, dec = compute_centers(jobs["patch"], order)
+    is_near = compute_separations(ra[:, None], dec[:, None], ra, dec) <= radius_deg
+    is_counted = (kept == 0) & ~is_near[:, is_excluded].any(axis=1)
+    expected = (dropped - is_near @ kept).clip(0)[is_counted].sum()
+    assert counting.count_lost_rows(jobs, jobs[(kept == 0) & (dropped > 0)], order, radius_deg) == expected
 
 
 def test_whole_images_of_an_earlier_build_are_published_as_unchecked(survey_plan):

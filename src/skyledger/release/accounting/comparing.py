@@ -14,7 +14,7 @@ from skyledger.formats.position_samples import (
     is_beside_border,
 )
 from skyledger.formats.rows_header import MAX_SAMPLED_ROWS, Records
-from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, sort_unique
 from skyledger.plan.coverage import compute_image_corners, convert_to_vectors, measure_nearest_distances
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
@@ -32,7 +32,7 @@ from skyledger.release.accounting.matching import (
 )
 from skyledger.release.accounting.model import (
     DROPPED_DTYPE,
-    KEPT_DTYPE,
+    JOB_DTYPE,
     MAX_POINTING_ERROR_DEG,
     MAX_STRAY_ROWS,
     Fate,
@@ -83,17 +83,18 @@ class _TableComparison:
         kept, dropped = await asyncio.to_thread(self._collect_border_rows)
         fates = await self._match_leaves(rows)
         omitted_cells = await asyncio.to_thread(self._match_across_borders, rows, fates, kept, dropped)
-        distances = np.zeros(len(fates), np.float32)
+        distances, is_overruled = np.zeros(len(fates), np.float32), np.zeros(len(fates), np.bool_)
         contradicting_patches: set[int] = set()
         if np.isin(fates, (_UNMATCHED, Fate.REMEASURED, Fate.UNPLANNED, Fate.REMOTE)).any():
             contradicting_patches = await asyncio.to_thread(
-                self._compare_with_images, await load_expander(), rows, fates, distances
+                self._compare_with_images, await load_expander(), rows, fates, distances, is_overruled
             )
         duplicate_cells = await asyncio.to_thread(find_duplicates, border, kept, dropped)
         jobs = await asyncio.to_thread(_summarize_jobs, tables, rows, fates, distances)
         jobs["has_contradiction"] = np.isin(jobs["patch"], list(contradicting_patches))
+        np.add.at(jobs["overruled_count"], jobs["patch"].searchsorted(rows.job_patches[is_overruled]), 1)
         return RowComparison(
-            kept=b"".join(map(_encode_kept_counts, tables)),
+            kept=b"".join(map(_encode_jobs, tables)),
             dropped=jobs.tobytes(),
             duplicate_count=len(duplicate_cells),
             omitted_count=len(omitted_cells),
@@ -185,9 +186,14 @@ class _TableComparison:
         return cells[get_parent_cells(cells, self._order) < rows.job_patches[indexes]]
 
     def _compare_with_images(
-        self, expander: PlanExpander, rows: JobRows, fates: IntArray, distances: FloatArray
+        self,
+        expander: PlanExpander,
+        rows: JobRows,
+        fates: IntArray,
+        distances: FloatArray,
+        is_overruled: BoolArray,
     ) -> set[int]:
-        """Decide the remaining `fates`, and set `distances`. Return the jobs with `has_contradiction`."""
+        """Set `fates`, `distances` and `is_overruled`. Return the jobs with `has_contradiction`."""
         plan, owners, patches = expander.plan, get_parent_cells(rows.cells, self._order), set()
         is_remote = fates == Fate.REMOTE
         fates[np.flatnonzero(is_remote)[~np.isin(owners[is_remote], plan.patches)]] = Fate.UNPLANNED
@@ -203,29 +209,40 @@ class _TableComparison:
             is_distant &= fates[indexes] == Fate.UNPLANNED
             fates[indexes[is_distant]] = Fate.DISTANT
             images = _list_images(expander, patch)
-            corners = compute_image_corners(plan, *np.divmod(images, plan.camera.detector_count))
+            corners = _compute_corners(expander, images)
+            has_many_unmatched = np.count_nonzero(~is_match) > MAX_STRAY_ROWS
             for group in _group_indexes(indexes[~is_distant], owners):
                 table, job = self._find_job(owner := owners.item(group[0]))
-                is_read = np.isin(images, [] if job is None else _list_images(expander, owner))
+                owner_images = images[:0] if job is None else _list_images(expander, owner)
+                is_read = np.isin(images, owner_images)
                 points = convert_cells_to_vectors(rows.cells[group])
                 distances[group] = unread = measure_nearest_distances(points, corners[:, :, ~is_read])
                 if table is not None and job is not None:
                     read = measure_nearest_distances(points, corners[:, :, is_read])
-                    fates[group] = _choose_fates(fates[group], read, unread, not table.row_counts[job])
+                    is_disputed = (read == 0) & (fates[group] == _UNMATCHED)
+                    if has_many_unmatched and is_disputed.any():
+                        others = _compute_corners(expander, np.setdiff1d(owner_images, images))
+                        is_overruled[group[is_disputed]] = (
+                            measure_nearest_distances(points[:, is_disputed], others) == 0
+                        )
+                    is_expected = is_disputed & ~is_overruled[group] & (table.row_counts[job] == 0)
+                    fates[group] = _choose_fates(fates[group], read, unread, is_expected)
                     if ((unread > MAX_POINTING_ERROR_DEG) & (read <= unread)).any():
                         patches.add(patch)
         return patches
 
 
-def _choose_fates(fates: IntArray, read: FloatArray, unread: FloatArray, is_owner_empty: bool) -> IntArray:
-    """`read` and `unread` are the degrees to the nearest of the job's images that the owner has and lacks."""
+def _choose_fates(fates: IntArray, read: FloatArray, unread: FloatArray, is_expected: BoolArray) -> IntArray:
+    """`read` and `unread` are the degrees to the nearest of the job's images that the owner has and lacks.
+
+    `is_expected` is true where an owner without any row read no other image than the job.
+    """
     is_match, is_near_unread = fates == Fate.REMEASURED, unread <= MAX_POINTING_ERROR_DEG
-    is_on_image = (read == 0) & ~is_match
     conditions = {
         Fate.DOUBTFUL_MATCH: is_match & is_near_unread,
         Fate.REMEASURED: is_match,
         Fate.UNREAD: unread < read,
-        Fate.EMPTY_OWNER: is_on_image & (is_owner_empty and np.count_nonzero(is_on_image) > MAX_STRAY_ROWS),
+        Fate.EMPTY_OWNER: is_expected & (np.count_nonzero(is_expected) > MAX_STRAY_ROWS),
         Fate.DOUBTFUL: is_near_unread,
     }
     return np.select(list(conditions.values()), list(conditions), Fate.DECLINED)
@@ -238,6 +255,10 @@ def _list_images(expander: PlanExpander, patch: int) -> IntArray:
     job = inputs.patches.searchsorted(patch)
     rows = inputs.images[inputs.offsets[job] : inputs.offsets[job + 1]]
     return inputs.exposure_index[rows].astype(np.int64) * plan.camera.detector_count + inputs.detector[rows]
+
+
+def _compute_corners(expander: PlanExpander, images: IntArray) -> FloatArray:
+    return compute_image_corners(expander.plan, *np.divmod(images, expander.plan.camera.detector_count))
 
 
 def _group_indexes(indexes: IntArray, keys: IntArray) -> Iterator[IntArray]:
@@ -276,10 +297,13 @@ def _summarize_jobs(
     return jobs
 
 
-def _encode_kept_counts(table: ShardTable) -> bytes:
-    records = np.empty(len(table.patches), KEPT_DTYPE)
-    records["position_digest"], records["row_count"] = table.position_digests, table.row_counts
-    return records[table.row_counts > 0].tobytes()
+def _encode_jobs(table: ShardTable) -> bytes:
+    jobs = np.empty(len(table.patches), JOB_DTYPE)
+    jobs["patch"], jobs["row_count"] = table.patches, table.row_counts
+    jobs["dropped_count"], jobs["is_excluded"] = table.dropped_counts, table.is_excluded
+    jobs["position_digest"], jobs["input_digest"] = table.position_digests, table.input_digests
+    jobs["has_sample"] = table.has_sample
+    return jobs.tobytes()
 
 
 def _count_unchecked_patches(table: ShardTable) -> int:

@@ -27,7 +27,17 @@ class Fate(enum.IntEnum):
     REMOTE = 11  # The owner's shard is too far away to be compared.
 
 
-KEPT_DTYPE = np.dtype([("position_digest", "<i8"), ("row_count", "<i8")])  # For every job.
+JOB_DTYPE = np.dtype(  # For every job. `position_digest` and `dropped_count` are 0 if unknown.
+    [
+        ("patch", "<i8"),
+        ("row_count", "<u4"),
+        ("dropped_count", "<u4"),
+        ("position_digest", "<i8"),
+        ("input_digest", "<i8"),  # Its first bytes.
+        ("is_excluded", "?"),
+        ("has_sample", "?"),
+    ]
+)
 DROPPED_DTYPE = np.dtype(  # For each job that dropped a row.
     [
         ("patch", "<i8"),
@@ -38,6 +48,8 @@ DROPPED_DTYPE = np.dtype(  # For each job that dropped a row.
         ("position_fault", "i1"),
         ("has_sample", "?"),
         ("has_contradiction", "?"),  # A row differs from its owner's, which read all the images near it.
+        # Unpublished rows on an image that the owner read and the job did not. 0 up to `MAX_STRAY_ROWS`.
+        ("overruled_count", "<u2"),
         ("counts", "<u2", len(Fate)),  # Of the sampled rows.
         # For each fate from DECLINED: a row's cell, and the most degrees from a row to an unread image.
         ("examples", "<i8", len(Fate) - Fate.DECLINED),

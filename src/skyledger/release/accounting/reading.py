@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_COLUMN
 from skyledger.formats.columns import convert_to_numpy, get_null_mask
+from skyledger.formats.digests import DIGEST_DTYPE
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.position_samples import decode_sample, get_parent_cells
 from skyledger.formats.row_groups import get_footer_size
@@ -42,6 +43,8 @@ class ShardTable:
         )
         self.position_digests = read_integers(f"{table}_position_digest")
         self.position_faults = read_integers(f"{table}_position_fault")
+        input_digests = convert_to_numpy(manifest.read_columns(["input_digest"]).column(0), DIGEST_DTYPE)
+        self.input_digests = np.frombuffer(input_digests.tobytes(), "<i8")[:: DIGEST_DTYPE.itemsize // 8]
         locations = manifest.read_locations([table])
         self.is_excluded, self.get_leaf_range = locations.is_excluded, partial(locations.get_range, table)
         samples: list[bytes | None] = [None] * manifest.job_count

@@ -15,14 +15,15 @@ import numpy as np
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.rows_header import POSITION_CAUSES, PositionFault
 from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
-from skyledger.plan.healpix import compute_centers
+from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.plan import Plan
 from skyledger.plan.sphere import ARCSECOND
 from skyledger.protocol.release import RowComparison
 from skyledger.protocol.row_accounts import RowAccount
+from skyledger.release.accounting.counting import count_lost_rows
 from skyledger.release.accounting.model import (
     DROPPED_DTYPE,
-    KEPT_DTYPE,
+    JOB_DTYPE,
     MAX_POINTING_ERROR_DEG,
     MAX_STRAY_ROWS,
     Fate,
@@ -40,23 +41,30 @@ _NEAR_UNREAD_IMAGE = [Fate.DOUBTFUL, Fate.DOUBTFUL_MATCH, Fate.UNREAD, Fate.UNPL
 class TableVerdict:
     def __init__(self, table: str, parts: Sequence[RowComparison], plan: Plan) -> None:
         self._subject = "the catalog" if table == CATALOG_OUTPUT else f"table {table!r}"
+        self._is_catalog = table == CATALOG_OUTPUT
         self._parts = parts
         self._plan = plan
-        self._kept = np.frombuffer(b"".join(part.kept for part in parts), KEPT_DTYPE)
+        all_jobs = np.frombuffer(b"".join(part.kept for part in parts), JOB_DTYPE)
+        self._all_jobs = all_jobs[all_jobs["patch"].argsort()]
         jobs = np.frombuffer(b"".join(part.dropped for part in parts), DROPPED_DTYPE)
         self._jobs = jobs = jobs[jobs["patch"].argsort()]
+        self._indexes = self._all_jobs["patch"].searchsorted(jobs["patch"])
         self._counts = counts = jobs["counts"].astype(np.int64)
         # A table that follows the catalog's rows has none, nor has one whose jobs all precede rows version 4.
-        self.has_positions = table == CATALOG_OUTPUT or bool(len(jobs) or self._kept["position_digest"].any())
+        self.has_positions = self._is_catalog or bool(len(jobs) or all_jobs["position_digest"].any())
 
         is_list = self._find_list_jobs()
         is_anchored = is_list | (jobs["row_count"] > 0)
         is_anchored |= counts[:, [*_MATCHED, Fate.EXCLUDED, Fate.OMITTED]].any(axis=1)
         # Jobs with nothing to show that their positions are right, and enough rows to expect it.
-        is_suspect = (jobs["position_fault"] > 0) | jobs["has_sample"] & (
-            jobs["dropped_count"] > MAX_STRAY_ROWS
-        )
-        self._is_misplaced = ~is_anchored & is_suspect
+        is_suspect = jobs["has_sample"] & (jobs["dropped_count"] > MAX_STRAY_ROWS)
+        # A search for transients also reports the stars of which it lacks the other images.
+        if (jobs["overruled_count"][is_anchored] > MAX_STRAY_ROWS).any():
+            is_suspect &= counts.sum(axis=1) - jobs["overruled_count"] > MAX_STRAY_ROWS
+        self._is_misplaced = ~is_anchored & (is_suspect | (jobs["position_fault"] > 0))
+        self._is_unverifiable = ~is_anchored & ~jobs["has_sample"]
+        is_from_images = self._find_image_bound_jobs()
+        is_list &= ~is_from_images
 
         is_lost = np.zeros(counts.shape, np.bool_)
         is_lost[:, [Fate.UNREAD, Fate.EMPTY_OWNER]] = True
@@ -65,7 +73,9 @@ class TableVerdict:
         max_distance_deg = MAX_POINTING_ERROR_DEG + math.degrees(plan.camera.margin)
         is_off_image = self._get_distances(Fate.UNPLANNED) > max_distance_deg
         is_off_image |= is_list & counts[:, [Fate.DISTANT, Fate.REMOTE]].any(axis=1)
-        is_lost[:, Fate.UNPLANNED] = not (is_anchored & is_off_image).any()
+        # Jobs that disagree on most positions have measured them, which takes an image.
+        is_off_image &= is_list | (self._count_remeasured_rows() <= counts[:, Fate.COPIED].sum())
+        is_lost[:, Fate.UNPLANNED] = not (is_anchored & is_off_image & ~is_from_images).any()
         is_lost[self._is_misplaced] = True
         self._lost_counts = counts * is_lost
 
@@ -74,7 +84,7 @@ class TableVerdict:
         dropped_count = int(self._jobs["dropped_count"].sum())
         border_cells = [cell for part in self._parts for cell in part.border_cells]
         return RowAccount(
-            row_count=int(self._kept["row_count"].sum()),
+            row_count=int(self._all_jobs["row_count"].sum()),
             dropped_count=dropped_count,
             matched_count=int(totals[_MATCHED].sum()),
             excluded_count=int(totals[Fate.EXCLUDED]),
@@ -96,6 +106,8 @@ class TableVerdict:
                 f"{self._subject} lacks every row of {self._format_jobs(self._is_misplaced)}, whose rows lie "
                 f"outside their patch{example}; {self._guess_cause(self._is_misplaced)}"
             )
+        elif self._is_unverifiable.any():
+            yield from self._list_causes_by_count()
         if (is_selected := self._select_losses(_NEAR_UNREAD_IMAGE)).any():
             distance_deg = max(
                 self._get_distances(fate)[is_selected & (self._lost_counts[:, fate] > 0)].max(initial=0)
@@ -118,6 +130,18 @@ class TableVerdict:
                 f"the reach of the job's images; {self._guess_cause(is_selected)}"
             )
 
+    def _list_causes_by_count(self) -> Iterator[str]:
+        order, row_count = self._plan.patch_order, int(self._all_jobs["row_count"].sum())
+        # The largest distance between the centres of two patches that share an image.
+        radius_deg = self._plan.camera.detector_diameter_deg + 2 * compute_cell_radius_deg(order)
+        lost_count = count_lost_rows(self._all_jobs, self._jobs[self._is_unverifiable], order, radius_deg)
+        if lost_count > row_count + (0 if self._is_catalog else MAX_STRAY_ROWS):
+            yield (
+                f"{self._subject} has {row_count:,} rows, and {self._format_jobs(self._is_unverifiable)} of "
+                f"an earlier build returned {lost_count:,} more that no patch within {radius_deg:.2g} "
+                f"degrees of theirs keeps; {self._guess_cause(self._is_unverifiable)}"
+            )
+
     def _guess_cause(self, is_selected: BoolArray) -> str:
         faults = self._jobs["position_fault"][is_selected]
         fault = PositionFault(
@@ -127,28 +151,48 @@ class TableVerdict:
         return f"probably {cause}; remedy: return only rows with a true position, in ICRS degrees"
 
     def _is_measured(self) -> bool:
-        totals = self._counts.sum(axis=0)
-        remeasured_count = totals[Fate.REMEASURED] + totals[Fate.DOUBTFUL_MATCH]
+        copied_count = self._counts[:, Fate.COPIED].sum()
         return bool(
             self._jobs["has_contradiction"].any()
-            or totals[Fate.COPIED] <= MIN_COPIES_PER_REMEASURED_ROW * remeasured_count
+            or copied_count <= MIN_COPIES_PER_REMEASURED_ROW * self._count_remeasured_rows()
         )
+
+    def _count_remeasured_rows(self) -> int:
+        return int(self._counts[:, [Fate.REMEASURED, Fate.DOUBTFUL_MATCH]].sum())
+
+    def _find_image_bound_jobs(self) -> BoolArray:
+        """Return whether each job's positions follow from its inputs, as a whole image's sources do.
+
+        A cone around the patch differs between jobs with equal inputs, and a list is equal for other inputs.
+        """
+        jobs = self._all_jobs[self._all_jobs["has_sample"] & ~self._all_jobs["is_excluded"]]
+        positions, inputs = np.unique([jobs["position_digest"], jobs["input_digest"]], axis=1)
+        digests, input_counts = np.unique(positions, return_counts=True)
+        is_function = len(np.unique(inputs)) == len(inputs) < len(jobs)
+        # With one set of inputs, only a row beyond the reach of any pointing error shows a list.
+        if not is_function or (len(inputs) == 1 and self._counts[:, [Fate.DISTANT, Fate.REMOTE]].any()):
+            return np.zeros(len(self._jobs), np.bool_)
+        return np.isin(self._jobs["position_digest"], digests[input_counts == 1])
 
     def _find_list_jobs(self) -> BoolArray:
         """Return whether each job returned the same positions as others, and some of those are published."""
-        jobs, kept = self._jobs, self._kept
-        digests = np.append(jobs["position_digest"], kept["position_digest"])
-        distinct, groups = np.unique(digests, return_inverse=True)
-        job_groups, kept_groups = groups[: len(jobs)], groups[len(jobs) :]
-        published_counts = np.bincount(kept_groups, kept["row_count"], len(distinct))
-        job_counts = np.bincount(np.append(job_groups[jobs["row_count"] == 0], kept_groups))
-        is_shared = (job_counts > 1) | (np.count_nonzero(distinct) == 1)
-        # A job before rows version 4 has no digest, and may have returned any list.
-        totals = published_counts[job_groups] + published_counts[distinct == 0].sum()
-        totals += self._counts[:, Fate.EXCLUDED]
+        jobs, row_counts = self._jobs, self._all_jobs["row_count"]
+        digests = self._all_jobs["position_digest"].copy()
+        known_digests = digests[digests != 0]
+        has_one_digest = len(np.unique(known_digests)) == 1
+        # A job before rows version 4 has no digest, and a count of the dropped rows only for the catalog.
+        if self._is_catalog and has_one_digest and len(known_digests) > 1:
+            returned_counts = row_counts + self._all_jobs["dropped_count"]
+            digests[returned_counts == returned_counts[digests.argmax()]] = known_digests[0]
+        _, groups, job_counts = np.unique(digests, return_inverse=True, return_counts=True)
+        job_groups = groups[self._indexes]
+        totals = np.bincount(groups, row_counts)[job_groups] + self._counts[:, Fate.EXCLUDED]
+        if not self._is_catalog:  # It may have returned any list.
+            totals += row_counts[digests == 0].sum()
+        is_shared = (job_counts[job_groups] > 1) | has_one_digest
         # A list in another unit also has rows in the survey by chance, so one that may be needs half.
         required = np.where(jobs["position_fault"] > PositionFault.DISTANT, jobs["dropped_count"] / 2, 1)
-        result: BoolArray = (jobs["position_digest"] != 0) & is_shared[job_groups] & (totals >= required)
+        result: BoolArray = (digests[self._indexes] != 0) & is_shared & (totals >= required)
         return result
 
     def _get_distances(self, fate: Fate) -> FloatArray:
