@@ -62,6 +62,9 @@ OUTLINES = {
     "obscore": lambda wcs: {"s_region": format_polygon(list_corners(wcs))},
     "dali": lambda wcs: {"position_bounds": list_corners(wcs).ravel()},
     "footprint": lambda wcs: {"Footprint": format_polygon(list_corners(wcs))},
+    "geometry": lambda wcs: {"geometry": format_polygon(list_corners(wcs))},
+    "boundary": lambda wcs: {"boundary": format_polygon(list_corners(wcs))},
+    "two-digits": lambda wcs: name_corners(wcs, "ra_{}", "dec_{}", ["00", "01", "11", "10"]),
     "irsa": lambda wcs: name_corners(wcs, "ra{}", "dec{}"),
     "legacy-surveys": lambda wcs: name_corners(wcs, "ra{}", "dec{}", "0123"),
     "des": lambda wcs: name_corners(wcs, "RAC{}", "DECC{}"),
@@ -74,6 +77,7 @@ OUTLINES = {
 }
 MATRICES = {
     "cd": lambda wcs, _: name_matrix(wcs.wcs.cd, "CD{}_{}") | PIXELS,
+    "prefixed": lambda wcs, _: name_matrix(wcs.wcs.cd, "hdr_CD{}_{}") | PIXELS,
     "ztf": lambda wcs, _: name_matrix(wcs.wcs.cd, "cd{}{}") | {"width": WIDTH, "height": HEIGHT},
     "sia": lambda wcs, _: {"cd": wcs.wcs.cd.ravel(), "naxis": [WIDTH, HEIGHT], "crpix": wcs.wcs.crpix},
     "astropy": lambda wcs, _: name_matrix(wcs.wcs.cd, "PC{}_{}") | {"CDELT1": 1, "CDELT2": 1} | PIXELS,
@@ -319,3 +323,9 @@ def test_detector_rows_of_a_mosaic_are_compared_with_their_own_detectors(load_ro
     load_rows(rows, CameraConfig(path=str(path), parity="x_west"))
     with pytest.raises(InputError, match="by s_region"):
         load_rows(rows, CameraConfig(path=str(path), parity="x_east"))
+
+
+@pytest.mark.parametrize("name", ["north_angle", "instrument_angle", "PANGLE", "IPA"])
+def test_angle_of_the_instrument_or_of_north_is_refused(load_rows, name):
+    with pytest.raises(InputError, match=f"'{name}' may state an orientation"):
+        load_rows([{name: 40}])

@@ -31,14 +31,14 @@ _UNIT = r"(?:deg(?:rees?)?|rad(?:ians?)?|arcmin|arcsec|j2000|icrs)?"
 _PIXELS = r"(?:pix(?:els)?|px)?"
 _OWNER = r"(?:image|img|ccd|det(?:ector)?|chip|field|frame)?"
 _REGION = r"(?!.*(psf|coef|sip|distort)).*(region|footprint|poly|stcs?|bounds|coverage|outline"
-_REGION += r"|vertices|corners|shape|fov).*"
+_REGION += r"|vertices|corners|shape|fov|geom|boundar|extent|skyarea).*"
 _RA, _DEC = r"ra(?:j2000)?", r"de(?:cl?)?(?:j2000)?"
 _VERTEX = r"(?:c|cor|corn|corners?|crn|v|vert|vertex|vertices)"
-_LABEL = r"(?:\d|[ulbt][lr]|[ns][ew]|(?:upper|lower|top|bottom)(?:left|right)|min|max)"
+_LABEL = r"(?:[01]?\d|[ulbt][lr]|[ns][ew]|(?:upper|lower|top|bottom)(?:left|right)|min|max)"
 _CORNER = rf"{_OWNER}(?:skybbox|bbox|footprint)?{_VERTEX}?{_LABEL}?{_VERTEX}?"
 # As in ra1 (IRSA), rac1 and racmin (DES), llcRa (Rubin, HSC), COR1RA1 (NOIRLab) and corner_ra.
 _COORDINATE = rf"(?P<prefix>{_CORNER})(?:(?P<ra>{_RA})|{_DEC})(?P<suffix>{_CORNER}){_UNIT}"
-_WCS = r"(?:wcs)?"
+_WCS = r"(?:wcs|hdr|header|fits|astrom)?"
 # For each quantity, the names of its components, and last the name of an array of all.
 _ARRAYS = {
     "cd": (*(rf"{_WCS}cd0*{row}0*{column}" for row in "12" for column in "12"), rf"{_WCS}cd(matrix)?"),

@@ -58,6 +58,7 @@ _DITHER_NAMES = {"ra": r".*dith.*ra", "dec": r".*dith.*dec", "rotation": r".*dit
 _ROTATION_NAMES = re.compile(
     r"(.*dith.*|cam|field|sky|boresight|inst?|tel|de|img|image)?rot.*|.*(rotat|rotang|orient|rollang).*|crota\d?"
     r"|.*pos(ition)?ang.*|(inst|sky|tel|cam|det|img|field)?(pa|roll|angle?)|pa(aper|v3|deg|rad)|rollref|.*v3i?yang.*"
+    r"|(north|inst(rument)?|p)ang(le)?|ipa"
 )
 _ROTATION_WORDS = frozenset(("pa", "roll", "rot", "theta", "twist", "yaw"))
 _UNRELATED_ANGLES = re.compile(r"psf|seeing|ellip|beam|moon|sun|wind|press|proto")
