@@ -62,12 +62,22 @@ The pipelines returned whole images, overlapping patches, repeated visits of sta
 With 13,700 measured rows and 15,900 dropped for each patch, from 3,000 images, a store took 50 ms of CPU time for each patch. Extrapolated to 1.8M patches, that is 25 core-hours
 and 31 GB of manifests for each table. It was not run at that size. A table without dropped rows needs no leaf, and no plan at the comparing stores.
 
+## Corrections
+
+Distance alone was wrong: three isolated images with an error of 400 arcseconds published 2,644 of 3,000 rows, as a list that leaves the survey.
+The inputs tell them apart. A list is equal for different inputs, and a cone differs for equal ones; positions that do neither come from the images, as measured ones do.
+
+A search for transients was refused, because a job that lacks one image of a neighbour's star reports it, and the owner rightly has no row.
+A row on an image that only the owner read is therefore no evidence against either job.
+
+Without the count of lost rows, a campaign that was open at the upgrade published one row of a whole survey. It is back for jobs without a sample.
+
 ## Not detected
 
-- Rows outside the survey, if an error exceeds 300 arcseconds plus the margin, or if all jobs read the same images and return placeholders. They are counted as outside the survey.
+- Rows outside the survey, if an error exceeds 300 arcseconds plus the margin and jobs copy the rows near their patch, or if all jobs read the same images and return placeholders. They are counted as outside the survey.
 - In a measured table, a row of an unread image that also lies on an image that the owner read. It is counted as unconfirmed.
 - A single small loss beyond the sampled strip.
-- Results before rows version 5, except a job of version 4 with no row in reach. The count of lost rows for versions 2 and 3 was removed.
+- Before rows version 5, a loss of fewer rows than are kept, except by a job of version 4 with no row in reach.
 
 ## Wrong on the way
 
