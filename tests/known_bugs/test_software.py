@@ -24,7 +24,7 @@ templates = []
 
 def run(job):
     if not templates:
-        templates.append((Path(__file__).parents[1] / "raw/raw-1").read_bytes())
+        templates.append((Path(__file__).parents[1] / "raw/g").read_bytes())
     return {"image": templates[0]}
 """
 UNOBSERVED_STAGE = StageSpec(("image",), command=("true",), observe=False, environment="stack@sha256:3b1f")
@@ -53,14 +53,13 @@ def test_concurrent_reader_of_a_wal_database_is_no_conflict(tmp_path):
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="the tracer cannot tell which job uses a file")
 def test_change_of_an_external_input_reruns_another_job_that_used_it(root):
     (root / "pipeline/image_stage.py").write_text(CACHED_TEMPLATE_SOURCE)
-    rows = "".join(f"{visit},150,2,g\n" for visit in range(1, 9))
+    rows = "".join(f"{visit},150,2,{band}\n" for visit, band in enumerate("g" * 8 + "r" * 8))
     (root / "pipeline/visits.csv").write_text(f"visit,ra,dec,band\n{rows}")
-    for visit in range(1, 9):
-        (root / f"raw/raw-{visit}").write_text("first")
-    inputs = {"raw": {"path": f"{root}/raw/raw-{{exposure_id}}"}}
+    (root / "raw/r").write_text("")
+    inputs = {"raw": {"path": f"{root}/raw/{{band}}"}}
     image = {"shares_module_state": True, "external_inputs": inputs}
     for name, reuse_from in (("first", None), ("second", "first")):
-        (root / "raw/raw-1").write_text(name)
+        (root / "raw/g").write_text(name)
         test_records.run_json("submit", test_records.write_campaign(root, name, reuse_from, image))
         test_records.run_json("release", "publish", "--wait", "--timeout=120")
     assert test_records.run_json("status")["reused_job_count"] == 0
