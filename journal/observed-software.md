@@ -83,6 +83,19 @@ None gave a conflict, an opaque fact or a discarded attempt. The worker also spe
 
 In 3,000 differential trials as an unprivileged user, 836 changes altered the output, and none was reused. 93 trials were discarded or opaque, and prove nothing.
 
+## Jobs that wait for a file
+
+Jobs that polled for either of two empty files were discarded when one appeared, and their release was refused, because earlier jobs had found the other absent.
+System calls cannot distinguish that from `[ -e bad_amplifier ]`, so every rule is a trade-off.
+
+| Option | Outcome |
+| --- | --- |
+| An attempt depends on a path's final state | Rejected: a job that used a default and later saw the file would be reused |
+| Any unread empty file only warns | Rejected: it publishes when one machine has a flag file and another does not |
+| Only an unread empty file that an accepted attempt saw appear | Chosen. That attempt is opaque, so reuse stays sound |
+
+What remains: a flag file that is created between two probes of one attempt, or of two jobs that share a process, gives a warning and no refusal.
+
 ## Wrong guesses
 
 - *A hash-based `.pyc` may be stale.* Python verifies a checked one itself. conda rewrites `numpy/__config__.py` when it installs it, so the first two jobs conflicted.

@@ -92,9 +92,9 @@ def _wait_for_tree(tracer, root_pid):
 
 def list_conflicts(*records):
     detector = ConflictDetector()
-    return [
-        item.name for record in records for item in detector.add_record(record, None) if not item.is_warning
-    ]
+    for record in records:
+        detector.add_record(record, None)
+    return [item.name for item in detector.conflicts if not item.is_warning]
 
 
 class Site:

@@ -355,7 +355,8 @@ def test_sites_must_agree_on_probed_and_linked_own_files(site, source, change, e
     detector = ConflictDetector(own_files_only=True)
     detector.add_record(site.run_job(source).record, "lyra")
     site.write_files(change)
-    names = [item.name for item in detector.add_record(site.run_job(source).record, "westhaven")]
+    detector.add_record(site.run_job(source).record, "westhaven")
+    names = [item.name for item in detector.conflicts]
     assert names == ([f"{{pipeline}}/{expected}"] if expected else [])
 
 

@@ -39,7 +39,13 @@ class SoftwareComparison:
         self._first_labels: dict[_Group, SoftwareUse] = {}
 
     def list_findings(self) -> list[Finding]:
-        return [Finding(kind, group[0], text) for (kind, group), text in sorted(self._findings.items())]
+        findings = dict(self._findings)
+        for scope, detector in self._detectors.items():
+            for conflict in detector.conflicts:
+                if scope[0] or conflict.first_source.site != conflict.second_source.site:
+                    kind, predicate = _describe_conflict(conflict)
+                    findings.setdefault((kind, scope), _describe_finding(scope, predicate))
+        return [Finding(kind, group[0], text) for (kind, group), text in sorted(findings.items())]
 
     def add_use(self, use: SoftwareUse, encoded_record: bytes | None) -> None:
         """Raises `ValueError` for an invalid record."""
@@ -55,10 +61,7 @@ class SoftwareComparison:
             self._add_label(group, use, rule)
 
     def _add_finding(self, kind: FindingKind, group: _Group, predicate: str) -> None:
-        site, stage, version = group
-        owner = f"{site}'s" if site else "the sites'"
-        text = f"{owner} {stage} results of pipeline version {version!r} {predicate}"
-        self._findings.setdefault((kind, group), text)
+        self._findings.setdefault((kind, group), _describe_finding(group, predicate))
 
     def _review_observation(
         self, group: _Group, use: SoftwareUse, rule: ComparisonRule | None, record: Record
@@ -96,18 +99,7 @@ class SoftwareComparison:
         for scope in (group, ("", *group[1:])):
             if scope not in self._detectors:
                 self._detectors[scope] = ConflictDetector(rule.unchecked_inputs, own_files_only=not scope[0])
-            for conflict in self._detectors[scope].add_record(record, use):
-                if scope[0] or conflict.first_source.site != use.site:
-                    self._add_conflict(scope, conflict)
-
-    def _add_conflict(self, group: _Group, conflict: Conflict[SoftwareUse]) -> None:
-        sources = f"{_describe_use(conflict.first_source)} and {_describe_use(conflict.second_source)}"
-        if conflict.is_warning:
-            predicate = f"were computed with different variables: {conflict.name} differs between {sources}"
-            self._add_finding(FindingKind.VARIABLE, group, predicate)
-        else:
-            predicate = f"come from different software: {conflict.name} differs between {sources}"
-            self._add_finding(FindingKind.CONFLICT, group, predicate)
+            self._detectors[scope].add_record(record, use)
 
     def _add_label(self, group: _Group, use: SoftwareUse, rule: ComparisonRule | None) -> None:
         """Labels are compared as the build that derived them did: their last digits identify the software."""
@@ -125,7 +117,8 @@ class SoftwareComparison:
             rule.compares_labels
             and first.digest[-SOFTWARE_DIGEST_LENGTH:] != use.digest[-SOFTWARE_DIGEST_LENGTH:]
         ):
-            self._add_conflict(group, Conflict("environment_digest", first, use))
+            kind, predicate = _describe_conflict(Conflict("environment_digest", first, use))
+            self._add_finding(kind, group, predicate)
 
 
 async def add_stored_uses(
@@ -169,6 +162,20 @@ class RunningComparison:
                 raise RpcError(ErrorCode.INVALID, str(error)) from error
             self._previous = query, comparison
             return ComparisonReply(comparison.list_findings(), list(comparison.own_file_uses))
+
+
+def _describe_finding(group: _Group, predicate: str) -> str:
+    site, stage, version = group
+    owner = f"{site}'s" if site else "the sites'"
+    return f"{owner} {stage} results of pipeline version {version!r} {predicate}"
+
+
+def _describe_conflict(conflict: Conflict[SoftwareUse]) -> tuple[FindingKind, str]:
+    sources = f"{_describe_use(conflict.first_source)} and {_describe_use(conflict.second_source)}"
+    difference = f"{conflict.name} differs between {sources}"
+    if conflict.is_warning:
+        return FindingKind.VARIABLE, f"were computed with different variables: {difference}"
+    return FindingKind.CONFLICT, f"come from different software: {difference}"
 
 
 def _describe_use(use: SoftwareUse) -> str:

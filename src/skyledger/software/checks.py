@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher, HashedFile
+from skyledger.software.markers import list_invalid_markers
 from skyledger.software.observations import Observation, add_facts
 from skyledger.software.records import Facts, Record, build_record, format_name, is_own_name
 from skyledger.system.file_versions import get_file_version
@@ -66,7 +67,7 @@ class AttemptChecker:
             if merged is None:
                 facts: Facts = dict(self._context.declared_facts)
                 changed_names = [name for item in layers for name in add_facts(facts, item.facts)]
-                merged = _MergedFacts(build_record(facts), changed_names)
+                merged = _MergedFacts(build_record(facts), changed_names + list_invalid_markers(facts))
             self._merged_facts[key] = merged
             if len(self._merged_facts) > MAX_CACHED_RECORD_COUNT:
                 del self._merged_facts[next(iter(self._merged_facts))]

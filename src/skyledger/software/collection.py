@@ -8,6 +8,7 @@ from skyledger.software.context import Context
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher, HashedFile
 from skyledger.software.evaluation import LISTING_SUFFIXES, NO_LINK, encode_contents, evaluate_fact
 from skyledger.software.exclusions import CREATED_DIRECTORIES
+from skyledger.software.markers import record_appearance
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
 from skyledger.software.records import ABSENT, MAX_FACT_COUNT, OWN_LABELS, Facts, is_own_name
@@ -58,7 +59,8 @@ class FactCollector:
             or ((value in _DIRECTORY_VALUES or value == name) and self._selector.is_ancestor(path))
         ):
             return
-        if self._facts.setdefault((aspect, name), value) != value:
+        key = aspect, name
+        if self._facts.setdefault(key, value) != value and not record_appearance(self._facts, key, value):
             if aspect in LISTING_SUFFIXES:
                 self._modified_directories.add(path)
             elif aspect != "size":  # Other jobs append to a log. The check covers a file that was read.

@@ -7,6 +7,7 @@ from typing import Generic, TypeVar
 
 from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, PATH_ASPECTS, decode_listing
 from skyledger.software.exclusions import NameFilter
+from skyledger.software.markers import list_data_names, list_marker_names
 from skyledger.software.records import (
     ABSENT,
     ENVIRONMENT_KEY,
@@ -53,22 +54,27 @@ class ConflictDetector(Generic[Source]):
         self._probes: dict[str, dict[str, tuple[bool, Source]]] = defaultdict(dict)  # By directory and entry.
         self._role_contents: dict[str, dict[tuple[frozenset[str], bool], Source]] = defaultdict(dict)
         self._first_variables: tuple[set[str], Source] | None = None
+        self._marker_names: set[str] = set()
+        self._data_names: set[str] = set()
 
     @property
     def conflicts(self) -> list[Conflict[Source]]:
-        return list(self._conflicts.values())
+        """A later record can show that a path is a marker, or that it is not."""
+        marker_names = self._marker_names - self._data_names
+        return [conflict for name, conflict in self._conflicts.items() if name not in marker_names]
 
-    def add_record(self, record: Record, source: Source) -> list[Conflict[Source]]:
-        """Return the new conflicts. `source` identifies the record in them, for example by its worker."""
+    def add_record(self, record: Record, source: Source) -> None:
+        """`source` identifies the record in conflicts, for example by its worker."""
         if record.digest in self._digests:
-            return []
+            return
         self._digests.add(record.digest)
-        conflicts = []
+        if not self._own_files_only:
+            self._marker_names.update(list_marker_names(record.facts))
+            self._data_names.update(list_data_names(record.facts))
         for name, first_source in self._compare_record(record, source):
             if name not in self._conflicts and not self._filter.find_pattern(name):
-                conflict = Conflict(format_name(name), first_source, source, name.startswith("env."))
-                conflicts.append(self._conflicts.setdefault(name, conflict))
-        return conflicts
+                is_warning = name.startswith("env.")
+                self._conflicts[name] = Conflict(format_name(name), first_source, source, is_warning)
 
     def _compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
         for key, value in (select_shared_facts(record) if self._own_files_only else record.facts).items():

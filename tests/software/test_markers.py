@@ -1,0 +1,57 @@
+"""Jobs that wait for an empty file."""
+
+import itertools
+
+import pytest
+
+from skyledger.software.checks import AttemptChecker
+from skyledger.software.context import Context
+from skyledger.software.observations import Observation, merge_observations
+from tests.software.attempts import PAUSE, list_conflicts, requires_tracing
+
+
+def run_polling_job(site, name, contents, suffix="true"):
+    site.write_files({name: None})
+    source = f"[ -e $ROOT/{name} ] || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ] && {suffix}"
+    early = site.run_job(source, job_number=2)
+    polling = site.run_job(source, lambda _: site.write_files({name: contents}))
+    return early, polling, site.run_job(source)
+
+
+@requires_tracing
+def test_marker_keeps_the_attempt_and_the_release_but_prevents_reuse(site):
+    early, polling, late = run_polling_job(site, "ready", "")
+    assert (polling.exit_code, polling.discard_reasons) == (0, [])
+    for records in itertools.permutations([early.record, polling.record, late.record]):
+        assert list_conflicts(*records) == []
+    assert site.list_stale_names(early) == site.list_stale_names(polling) == [f"{site.root}/ready"]
+    assert list_conflicts(early.record, late.record) == [f"{site.root}/ready"]
+
+
+@requires_tracing
+@pytest.mark.parametrize(
+    ("name", "contents", "suffix"),
+    [("ready", "1", "true"), ("ready", "", "cat $ROOT/ready"), ("pipeline/ready", "", "true")],
+)
+def test_appearance_of_data_or_of_an_own_file_discards_the_attempt(site, name, contents, suffix):
+    _, polling, _ = run_polling_job(site, name, contents, suffix)
+    assert polling.discard_reasons == [f"{site.root}/{name}"]
+
+
+@requires_tracing
+def test_file_that_another_job_reads_is_no_marker(site):
+    early, polling, _ = run_polling_job(site, "ready", "")
+    reader = site.run_job("cat $ROOT/ready")
+    for records in itertools.permutations([early.record, polling.record, reader.record]):
+        assert f"{site.root}/ready" in list_conflicts(*records)
+
+
+def test_marker_may_appear_between_the_reports_of_a_function_but_not_after_its_import():
+    missed = Observation({("type", "/ready"): "absent"})
+    found = Observation({("type", "/ready"): "file", ("size", "/ready"): "0"})
+    read = Observation({("content", "/ready"): "digest"})
+    checker = AttemptChecker(Context({}, {}))
+    assert checker.find_changed_path([merge_observations(missed, found)]) is None
+    assert checker.find_changed_path([missed, found]) == "/ready"
+    for reports in ((found, missed), (missed, found, read), (missed, found, missed)):
+        assert checker.find_changed_path([merge_observations(*reports)]) == "/ready"
