@@ -368,3 +368,7 @@ def test_password_file_decides_reuse_without_its_plain_digest(site):
     assert site.list_stale_names(attempt) == []
     path.write_text("hunter3")
     assert site.list_stale_names(attempt) == [str(path)]
+
+
+def test_listing_of_the_shared_memory_directory_is_a_fact(site):
+    assert ("names", "/dev/shm") in site.run_job("echo /dev/shm/*.fits").record.facts

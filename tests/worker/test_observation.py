@@ -322,3 +322,10 @@ def test_threads_and_pools_behave_as_without_a_tracer(install_function, data_dir
                 assert pool.map(pathlib.Path.read_text, [pathlib.Path("{data_directory}/gain")]) == ["1"]"""
     assert_jobs_succeed(site := install_function(body, header="import concurrent.futures"), 2)
     assert_file_is_recorded(site, data_directory / "gain")
+
+
+def test_record_has_the_target_of_an_output_that_is_a_symbolic_link(install_function, data_directory):
+    path = data_directory / "gain"
+    site = install_function("pass", command=("sh", "-c", f"ln -s {path} image; echo > mask"), function=None)
+    assert_jobs_succeed(site, 1)
+    assert_file_is_recorded(site, path)

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 # With `environment`, the operator's declaration stands for these, except for /usr/local.
 SYSTEM_PATH = re.compile(r"/(?:bin|sbin|lib|lib32|lib64|etc|usr(?!/local(?:/|$)))(?:/|$)")
-KERNEL_PATH = re.compile(r"/(?:proc|sys|dev(?!/shm/))(?:/|$)")
+KERNEL_PATH = re.compile(r"/(?:proc|sys|dev(?!/shm(?:/|$)))(?:/|$)")
 DISTRIBUTION_PATH = re.compile(r"/skyledger-[^/]+\.dist-info(?:/|$)")  # An upgrade of skyledger renames it.
 
 _MACHINE_IDENTITY = """

@@ -169,6 +169,14 @@ class Recorder:
             if operation in ("rename", "link"):  # The failure may be due to the second path.
                 self._record_destination(read_new_path(tracee, call))
 
+    def record_output(self, path: str) -> None:
+        """The worker reads a command's output, which may be a symbolic link to a shared file."""
+        try:
+            if (shared_path := self._selector.resolve_path(path)) and os.path.isfile(path):
+                self._add_contents(shared_path, os.path.realpath(path), path)
+        except OSError as error:
+            self.note_error(error)
+
     def record_execution(self, tracee: Tracee, path: str) -> None:
         """The kernel opens the program, its `#!` interpreters and the ELF loader without a system call."""
         self._add_listings(tracee.pid, "names")

@@ -174,6 +174,9 @@ class _Monitor:
             raise
         is_success = self._outcome.code == 0
         unfinished_output = self._finish_writers() if is_success and self._launch.output_names else ""
+        if self._traced and is_success:
+            for name in self._launch.output_names:
+                self._traced.recorder.record_output(os.path.abspath(name))
         report = self._traced.take_report(ends_job=True) if self._traced else None
         return self._outcome._replace(
             unfinished_output=unfinished_output, report=report, was_signalled=SignalFlag.is_set()
