@@ -111,3 +111,16 @@ What remains: a flag file that is created between two probes of one attempt, or 
 - A job that truncates a shared file and reads it back has no fact for it, even if another job has rewritten it meanwhile.
 - A job that names the pipeline's directory by its absolute path is evaluated against the new directory after a move.
 - A signal that a job takes with `sigwait` or `signalfd` causes no stop, so its sender is unknown.
+
+## An independent hour of tests
+
+Each case ran through the real commands as an unprivileged user. No fact was wrong; every stale result came from something that was no fact.
+
+| Gap | Decision |
+| --- | --- |
+| The worker reads a command's output, which may be a symbolic link | The tracer records its target |
+| Exclusions wider than their reason: all of `PYTHONPYCACHEPREFIX`, `/proc/PID/cwd`, `/dev/shm` itself, `WINDOW=hann`, a directory with an entry named `stamp` | Each was narrowed |
+| Sites compared only the contents of own files, and own files had no role | Probes, resolved links and roles count too |
+| A source that matched two pipeline versions was compared with neither | It is compared with the version that its rows name |
+| Jobs that share a process hide each other's external inputs | Open. Making each depend on all would rerun a slot's whole history for one redelivered file |
+| The import hook is on `PYTHONPATH`, which a wrapper may test or replace | Open. A `.pth` file would reach only the worker's own interpreter, not a conda environment's |
