@@ -1,5 +1,6 @@
 """What `submit` binds a version to, and which of a worker's files then contradict it."""
 
+import hashlib
 import os
 import shutil
 import time
@@ -162,6 +163,13 @@ def test_directories_of_a_node_and_a_release_are_omitted(directory):
     files = {"node/stamp": "skyledger-stamp 0 1 {}", "dr1/release.json": '{"format": "skyledger.release.v5"}'}
     write_files(directory, files)
     assert is_same_pipeline(SPEC, directory, expected)
+
+
+def test_contradiction_names_both_digests(directory):
+    own_files = OwnFiles(pin_pipeline(SPEC, directory), directory)
+    submitted_digest, digest = (hashlib.sha256(text).hexdigest() for text in (b"# 1", b"# 2"))
+    problem = own_files.find_contradiction(Record({("content", "{pipeline}/bin/weights.py"): digest}))
+    assert f"digest {digest[:12]}, submitted {submitted_digest[:12]}" in problem
 
 
 def test_unobserved_job_is_contradicted_by_a_file_that_was_not_submitted(directory):

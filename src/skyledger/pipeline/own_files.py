@@ -32,7 +32,7 @@ from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.file_versions import FileVersion, read_file_version
 
 MAX_CACHED_RESULT_COUNT = 1024
-_MISSING, _EXTRA, _DIFFERENT = "is missing on this worker", "was not submitted", "has other contents"
+_MISSING, _EXTRA = "is missing on this worker", "was not submitted"
 
 
 class OwnFiles:
@@ -95,7 +95,7 @@ class OwnFiles:
                     yield name, _MISSING
             elif aspect == "content" and name in self._digests:
                 if value != self._digests[name]:
-                    yield name, _DIFFERENT
+                    yield name, _describe_difference(value, self._digests[name])
             elif aspect == "content" or (aspect == "type" and value in ("file", "executable")):
                 is_output = ("written", recorded_name) in record.facts
                 if not (name in self._digests or is_output or self._is_omitted(name)):
@@ -151,7 +151,7 @@ class OwnFiles:
             if file.digest == digest:
                 self._verified_versions[name] = file.version
             else:
-                yield name, _DIFFERENT
+                yield name, _describe_difference(file.digest, digest)
         for directory in self._entries.keys() - {PIPELINE_LABEL}:
             if path := self._locate_file(directory):
                 with contextlib.suppress(OSError):  # The loop above has reported its files.
@@ -180,3 +180,8 @@ class OwnFiles:
 
     def _is_omitted(self, name: str) -> bool:
         return is_hidden(name) or any(str(item) in self._omissions for item in (name, *Path(name).parents))
+
+
+def _describe_difference(digest: str, submitted_digest: str) -> str:
+    """The digests let an operator find the submitted copy with `sha256sum`."""
+    return f"has other contents (SHA-256 digest {digest[:12]}, submitted {submitted_digest[:12]})"
