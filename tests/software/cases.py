@@ -87,6 +87,7 @@ IRRELEVANT_CHANGES = {
     "equal-reinstallation": ("py:import gains; gains.read_all()", GAINS, GAINS),
     "half-installed-unread-file": ("py:import gains", GAINS | {"lib/gains/table.py": ""}, {"lib/gains/table.py": None}),
     "copy-in-shared-scratch": ("d=$(mktemp -d -p $ROOT); cp $ROOT/a $d/f; cat $d/f; rm -rf $d", {"a": "1"}, {}),
+    "other-job-directory": ("py:os.listdir(ROOT / 'tmp')", {"tmp/skyledger-job-a/f": ""}, {"tmp/skyledger-job-b/f": ""}),
     "temporary-files": ("for d in /tmp /dev/shm; do f=$(mktemp -u -p $d); echo 1 >> $f; cat $f; rm $f; done", {}, {}),
     "multiprocessing": ("py:import multiprocessing as m\np = m.Pool(2); print(p.map(abs, [-1])); p.close(); p.join()", {}, {}),
     "own-server": ("py:import socket; s = socket.create_server(('127.0.0.1', 0)); c = socket.create_connection(s.getsockname()); s.accept()", {}, {}),

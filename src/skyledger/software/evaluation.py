@@ -21,6 +21,7 @@ PATH_ASPECTS = frozenset(("content", "bytecode", "type", "size", "link", "target
 MODULE_SUFFIXES = (".py", ".pyc", ".so")
 NO_LINK = "none"
 BYTECODE_DIRECTORY = "__pycache__"
+JOB_DIRECTORY_PREFIX = "skyledger-job-"  # Also of the input cache, and of a fork server's imports.
 HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
 MAX_LISTING_LENGTH = 16 << 10
 MAX_SECRET_BYTES = 4 << 10
@@ -79,7 +80,9 @@ def list_entries(path: str) -> dict[str, str]:
         return {
             entry.name: _describe_entry(entry)
             for entry in entries
-            if entry.name != BYTECODE_DIRECTORY and not DISTRIBUTION_PATH.match(f"/{entry.name}")
+            if entry.name != BYTECODE_DIRECTORY
+            and not entry.name.startswith(JOB_DIRECTORY_PREFIX)
+            and not DISTRIBUTION_PATH.match(f"/{entry.name}")
         }
 
 

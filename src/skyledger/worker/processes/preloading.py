@@ -20,12 +20,13 @@ from pathlib import Path, PurePath
 from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
+from skyledger.software.evaluation import JOB_DIRECTORY_PREFIX
 from skyledger.system.python_source import parse_source
 from skyledger.worker.processes.fork_server import MAX_MESSAGE_BYTES, prepare_server, serve_requests
 from skyledger.worker.processes.forks import fork_process, has_children
 from skyledger.worker.processes.function_server import serve_calls
 from skyledger.worker.processes.import_state import is_generator_type, read_global_generators
-from skyledger.worker.processes.tracing import JOB_DIRECTORY_PREFIX, leave_tracer
+from skyledger.worker.processes.tracing import leave_tracer
 
 _LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
 # Compiled code may keep TMPDIR where `_holds_text` cannot see it. In a child, this names its own directory.

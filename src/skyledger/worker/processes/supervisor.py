@@ -25,6 +25,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from skyledger.software.evaluation import JOB_DIRECTORY_PREFIX
 from skyledger.software.tracer import WAIT_FLAGS
 from skyledger.system.errors import InfrastructureError
 from skyledger.system.file_versions import FileSnapshot
@@ -34,7 +35,7 @@ from skyledger.worker.processes.forks import adopt_orphans, fork_process, has_ch
 from skyledger.worker.processes.group_guard import GroupGuard
 from skyledger.worker.processes.launches import Exit, Launch, ReportRequest, encode_frame, receive_frame
 from skyledger.worker.processes.memory import do_descendants_exceed
-from skyledger.worker.processes.tracing import JOB_DIRECTORY_PREFIX, TracedProgram
+from skyledger.worker.processes.tracing import TracedProgram
 from skyledger.worker.processes.writers import find_open_output
 
 SCRATCH_NAME = "scratch"

@@ -8,13 +8,13 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from skyledger.software.context import Context
+from skyledger.software.evaluation import JOB_DIRECTORY_PREFIX
 from skyledger.software.recorder import Recorder
 from skyledger.software.tracer import WAIT_FLAGS, Tracer, install_filter
 from skyledger.system.procfs import read_proc_file
 from skyledger.worker.processes.forks import fork_process
 from skyledger.worker.processes.launches import Report
 
-JOB_DIRECTORY_PREFIX = "skyledger-job-"  # Also of the input cache, and of a fork server's imports.
 DETACH_CHECK_INTERVAL_S = 0.001
 _DETACH_SIGNAL = signal.SIGUSR2
 
