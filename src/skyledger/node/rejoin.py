@@ -79,7 +79,9 @@ class RejoinMonitor:
     async def check_site_state(self) -> bool:
         """Return whether a majority of the site's registry nodes says that it is not rejoining."""
         peers = self._registry_group.peers
-        missing_count = len(peers) // 2 + self.is_rejoining
+        missing_count = (len(peers) + 1) // 2 + self.is_rejoining
+        if not missing_count:  # The site's only registry node is a majority.
+            return True
         polls = [asyncio.create_task(self._is_peer_current(peer)) for peer in peers]
         try:
             for poll in asyncio.as_completed(polls):
