@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from skyledger.net.rpc import ErrorCode
+from skyledger.protocol.files import FileKind
 from skyledger.protocol.frontend import RELAY_POLLS
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.store import PUT_PIECES, READ_LOCATIONS
@@ -37,7 +38,8 @@ async def test_a_result_that_arrives_after_its_replacement_is_discarded(cluster:
     )
     late_worker.process.pause()
     cluster.add_worker(LYRA, 2)
-    packs = [piece.file for piece in upload.request]
+    # The upload also has the software record, which the replacement shares.
+    packs = [piece.file for piece in upload.request if piece.file.kind != FileKind.DOCUMENT]
     await cluster.wait_for_event(
         lambda event: (
             event.method is REPORT_WORK
