@@ -1,8 +1,10 @@
 """What `submit` binds a version to, and which of a worker's files then contradict it."""
 
 import hashlib
+import logging
 import os
 import shutil
+import tempfile
 import time
 
 import pytest
@@ -14,6 +16,7 @@ from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline, verify_c
 from skyledger.software.records import UNOBSERVED_KEY, Record
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
+from skyledger.system.logs import JsonFormatter
 from tests.software.attempts import Site, requires_tracing, write_files
 
 CODE_FILES = [
@@ -163,6 +166,20 @@ def test_directories_of_a_node_and_a_release_are_omitted(directory):
     files = {"node/stamp": "skyledger-stamp 0 1 {}", "dr1/release.json": '{"format": "skyledger.release.v5"}'}
     write_files(directory, files)
     assert is_same_pipeline(SPEC, directory, expected)
+
+
+def test_unobserved_job_is_not_contradicted_by_the_state_of_a_cluster(directory, monkeypatch):
+    monkeypatch.setenv("SKYLEDGER_CACHE", str(directory / "cache"))
+    monkeypatch.setattr(tempfile, "tempdir", str(directory / "tmp"))
+    line = JsonFormatter("lyra-store-0", "lyra").format(logging.makeLogRecord({"levelname": "INFO"}))
+    state = {"runtime/0/.skyledger-runtime": "", "runtime/0/ledger/runtime": "1", "cache/plans/a": "1"}
+    state |= {"tmp/a": "1", "logs/store.log": line, "logs/worker.log": ""}
+    write_files(directory, state | {"observing.log": "1"})
+    spec = pin_pipeline(replace(SPEC, image=replace(SPEC.image, in_worker=True)), directory)
+    write_files(directory, dict.fromkeys([*state, "logs/new.log"], "2"))
+    assert OwnFiles(spec, directory).find_contradiction(UNOBSERVED_RECORD) is None
+    write_files(directory, {"observing.log": "2"})
+    assert "observing.log has other" in OwnFiles(spec, directory).find_contradiction(UNOBSERVED_RECORD)
 
 
 def test_contradiction_names_both_digests(directory):

@@ -47,6 +47,7 @@ from skyledger.protocol.resources import (
 )
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.directories import RUNTIME_MARKER_NAME
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 from skyledger.system.garbage import collect_garbage_on_growth
@@ -89,6 +90,8 @@ def serve_registry(
         runtime_disk = open_runtime_disk(node)
     else:
         runtime_disk = LocalDisk(create_directory("--runtime-directory", runtime_directory))
+        with contextlib.suppress(OSError):  # The registry itself handles a directory that it cannot write.
+            (runtime_directory / RUNTIME_MARKER_NAME).touch()
     seed = read_seed(seed_directory := cluster_path.parent / SEED_DIRECTORY / name)
     is_seed_used = bool(seed) and (seed_directory / USED_SEED_FILE).exists()
 

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import tempfile
-from pathlib import Path
 from typing import Protocol
 
 import msgspec
@@ -13,6 +12,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.plan.mapped import read_mapped_plan, write_mapped_plan
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import FileRef
+from skyledger.system.directories import get_cache_directory
 
 logger = logging.getLogger(__name__)
 
@@ -38,11 +38,6 @@ async def read_plan(client: OperatorClient, spec: PlanOwner) -> Plan:
     """Read the stored plan, and not a cached copy."""
     contents = await client.stores.read_file(spec.plan, list(client.cluster.sites))
     return await asyncio.to_thread(decode_plan, contents)
-
-
-def get_cache_directory() -> Path:
-    user_directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-    return Path(os.environ.get("SKYLEDGER_CACHE") or f"{user_directory}/skyledger", "plans")
 
 
 def _read_cached_plan(digest: bytes) -> Plan | None:

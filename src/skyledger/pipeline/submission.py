@@ -5,6 +5,8 @@ Workers still record such a file if a job reads it, and a release compares it be
 """
 
 import os
+import re
+import tempfile
 import tomllib
 from collections import deque
 from itertools import islice
@@ -16,18 +18,20 @@ from skyledger.software.digests import FileHasher
 from skyledger.software.evaluation import BYTECODE_DIRECTORY
 from skyledger.software.records import PIPELINE_LABEL, Facts, Record, is_own_name
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.system.directories import RUNTIME_MARKER_NAME, get_cache_directory
 
 MAX_ENTRY_COUNT = 5_000  # The record is part of the plan, and of each worker's first poll reply.
 MAX_FILE_BYTES = 64 << 20
 MAX_TOTAL_BYTES = 1 << 30
 OMITTED_ASPECT = "omitted"
 OVER_LIMIT = "over the limit"
-# A directory with one of these is a run's output or an environment.
-_MARKER_NAMES = (".skyledger-run", "pyvenv.cfg", "conda-meta")
+# A directory with one of these is a run's output, a registry's state or an environment.
+_MARKER_NAMES = (".skyledger-run", RUNTIME_MARKER_NAME, "pyvenv.cfg", "conda-meta")
 # Those of a node and of a release have common names, so the start of the file must match too.
 _MARKER_TEXTS = {"stamp": b"skyledger-stamp", "release.json": b"skyledger.release"}
 _MARKER_TEXT_BYTES = 256
 _LOG_SUFFIXES = (".log", ".out", ".err")
+_NODE_LOG_START = re.compile(rb'\Z|\{"time": "[^"]+", "level": "\w+", "node": ')  # See `JsonFormatter`.
 
 
 def record_submitted_files(spec: PipelineSpec, directory: Path) -> bytes:
@@ -59,6 +63,7 @@ class _DirectoryWalk:
         self._hasher = FileHasher()
         self._facts: Facts = {}
         self._campaign_paths: set[Path] = set()
+        self._scratch_directories = {get_cache_directory().resolve(), Path(tempfile.gettempdir()).resolve()}
         self._entry_count = self._byte_count = 0
 
     def collect_facts(self) -> Facts:
@@ -82,11 +87,11 @@ class _DirectoryWalk:
             return "not part of the pipeline"
         if not path.is_file():
             return "not a regular file"
-        if not self._is_exhaustive:
-            if name.endswith(_LOG_SUFFIXES):
-                return "a log"
-            if status.st_size > min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count):
-                return OVER_LIMIT
+        if name.endswith(_LOG_SUFFIXES) and (not self._is_exhaustive or _is_node_log(path)):
+            return "a log"
+        max_size = min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count)
+        if not self._is_exhaustive and status.st_size > max_size:
+            return OVER_LIMIT
         self._byte_count += status.st_size
         self._facts["content", name] = self._hasher.hash_file(str(path)).digest
         return None
@@ -94,7 +99,7 @@ class _DirectoryWalk:
     def _add_directory(self, name: str, path: Path, ancestors: frozenset[Path]) -> str | None:
         if (real_path := path.resolve()) in ancestors:
             return "a cycle of links"
-        if ancestors and self._is_other_directory(path):
+        if ancestors and (real_path in self._scratch_directories or self._is_other_directory(path)):
             return "not part of the pipeline"
         remaining_count = MAX_ENTRY_COUNT - self._entry_count
         with os.scandir(path) as entries:
@@ -132,6 +137,12 @@ def _list_campaign_paths(path: Path) -> list[Path]:
     sections = (document.get(key) for key in ("exposures", "camera"))
     names = [section.get("path") for section in sections if isinstance(section, dict)]
     return [path.resolve(), *((path.parent / name).resolve() for name in names if isinstance(name, str))]
+
+
+def _is_node_log(path: Path) -> bool:
+    """A node that has just started has an empty log."""
+    with path.open("rb") as file:
+        return bool(_NODE_LOG_START.match(file.read(_MARKER_TEXT_BYTES)))
 
 
 def _is_own_output(status: os.stat_result) -> bool:
