@@ -49,10 +49,10 @@ def test_a_worker_whose_calls_always_fail_strands_no_job(method: Method, code: E
     @simulate_cluster(pipeline={"job_seconds": 0.1})
     async def run_script(cluster: SimulatedCluster) -> None:
         refuse_calls(cluster, method, code)
-        await cluster.submit_campaign()
-        await cluster.wait_for_event(
+        refusal = cluster.wait_for_event(
             lambda event: event.method is method and event.error and event.source == FAULTY_WORKER
         )
+        await asyncio.gather(refusal, cluster.submit_campaign())  # The refusal may precede the reply.
         await cluster.wait_for_acceptance()
 
     run_script()
