@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from skyledger.protocol.operator import Status
 
 RATE_WINDOW_S = 30.0
+MIN_BACKLOG_AGE_S = 1.0  # Round trips and report delays give even a fast link a backlog for this long.
 
 
 @dataclass
@@ -29,7 +30,7 @@ class _Link:
             self.idle_at = now
 
     def compute_transfer_time(self) -> float:
-        if not self.backlog_bytes:
+        if self.sampled_at - self.idle_at < MIN_BACKLOG_AGE_S:
             return 0.0
         return self.backlog_bytes * self.busy_s / self.recent_bytes if self.recent_bytes else math.inf
 
