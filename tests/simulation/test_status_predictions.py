@@ -74,8 +74,10 @@ def test_finish_estimate_is_absent_while_a_cut_off_site_has_jobs():
         (True, [WESTHAVEN], False),
         (False, [WESTHAVEN], True),
         (False, [NORTHMOOR, NORTHMOOR], True),
-        (False, [WESTHAVEN, NORTHMOOR], False),
-        (False, [LYRA], False),
+        (False, [WESTHAVEN, NORTHMOOR], True),
+        (False, [LYRA], True),
+        (False, [WESTHAVEN, WESTHAVEN, NORTHMOOR, NORTHMOOR], False),
+        (False, [LYRA, LYRA], False),
     ],
 )
 def test_checklist_agrees_with_publication(is_northmoor_cut_off, stopped_store_sites, is_publishable):
@@ -98,6 +100,6 @@ def test_checklist_agrees_with_publication(is_northmoor_cut_off, stopped_store_s
         except ReleaseRefusedError:
             assert not is_publishable
         assert all(check.is_met is not False for check in view.checklist) == is_publishable, view.checklist
-        assert is_publishable or view.next_step != "run `skyledger release publish`"
+        assert (view.next_step == "run `skyledger release publish`") == is_publishable
 
     run_cluster(run_script, Settings(**SETTINGS))

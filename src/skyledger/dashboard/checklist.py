@@ -23,7 +23,7 @@ def build_checklist(status: Status, campaign: Campaign, reports: Reports) -> lis
     def check_count(title: str, count: int, unit: str) -> Check:
         return Check(title, count == 0, f"{count:,} {unit}" if count else "")
 
-    sites = status.list_writable_sites()
+    sites = status.list_release_sites()
     # Publication copies a block that only one site has.
     unreadable_sites = [name for name, site in status.sites.items() if site.stale or not site.store_count]
     unavailable_blocks = find_unavailable_blocks(campaign, unreadable_sites, reports)

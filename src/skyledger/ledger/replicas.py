@@ -11,7 +11,7 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from skyledger.ledger.campaign import Campaign
-from skyledger.protocol.operator import SiteStatus
+from skyledger.protocol.operator import SiteStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import AgedReport
 
@@ -51,6 +51,25 @@ def find_unavailable_blocks(campaign: Campaign, excluded_sites: Collection[str],
         if site not in excluded_sites and (data := aged.report.degraded_blocks.get(campaign.name)):
             blocks -= BitMap.deserialize(data)
     return blocks
+
+
+def list_degraded_release_sites(campaign: Campaign, status: Status, reports: Reports) -> list[str]:
+    """Return the sites that lack stores because one is down, if every accepted block then has two sites.
+
+    R10: such a site keeps the release's documents in its log, and counts for the blocks that it holds.
+    """
+    sites = [
+        name
+        for name, site in status.sites.items()
+        if site.store_count
+        and not (site.stale or site.has_enough_stores)
+        and reports[name].report.capacity.has_down_store
+    ]
+    if sites and (holder_count := REQUIRED_SITES - len(status.list_writable_sites())) > 0:
+        other_sites = status.sites.keys() - sites
+        if find_underreplicated_blocks(campaign, other_sites, {}, replica_count=holder_count):
+            return []
+    return sites
 
 
 def _has_too_few_stores(aged: AgedReport) -> bool:

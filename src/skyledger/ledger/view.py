@@ -78,6 +78,8 @@ def build_status(
         release=header.release.root_digest.hex() if header.release else None,
         sites=sites,
     )
+    if campaign and not campaign.is_closed:
+        status.degraded_release_sites = replicas.list_degraded_release_sites(campaign, status, reports)
     status.add_problems(_find_problems(ledger, campaign, reports, sites))
     return status
 

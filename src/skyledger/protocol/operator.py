@@ -132,6 +132,7 @@ class Status(msgspec.Struct, kw_only=True):
     problems: list[str] = []  # The text of each of `problem_details`.
     problem_details: list[Problem] = []  # Worst first.
     sites: dict[str, SiteStatus]
+    degraded_release_sites: list[str] = []  # They have too few stores, but suffice for a publication.
 
     def get_route(self, site: str, peer_site: str) -> Route | None:
         """Return the worse of the two sites' views of their link, or None if both are stale."""
@@ -142,9 +143,12 @@ class Status(msgspec.Struct, kw_only=True):
     def list_writable_sites(self) -> list[str]:
         return [name for name, site in self.sites.items() if site.has_enough_stores and not site.stale]
 
+    def list_release_sites(self) -> list[str]:
+        return self.list_writable_sites() + self.degraded_release_sites
+
     def can_store_release(self) -> bool:
         """The observer builds a release's documents, and another site must hold them too (R10)."""
-        sites = self.list_writable_sites()
+        sites = self.list_release_sites()
         return self.observer in sites and len(sites) > 1
 
     def has_critical_problem(self) -> bool:

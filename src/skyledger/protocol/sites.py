@@ -34,6 +34,7 @@ class Capacity(Message, frozen=True):
     )
     has_low_space: bool = False  # Offers go to the third site, if either may take them.
     awaits_space: bool = False  # It has image jobs, which it starts once a shard is accepted.
+    has_down_store: bool = False  # Then its log may keep a release's documents (R10).
 
     def can_hold(self, demand: Resources) -> bool:
         return any(size.can_hold(demand) for size in self.worker_sizes)

@@ -210,6 +210,7 @@ class Reporter:
             can_hand_off=has_stores,
             has_low_space=scheduler is not None and scheduler.queue.space.is_low,
             awaits_space=scheduler is not None and scheduler.queue.find_shard_awaited_for_space() is not None,
+            has_down_store=bool(self._monitor.list_down_stores()),
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:
