@@ -4,9 +4,12 @@ import itertools
 
 import pytest
 
+from skyledger.pipeline.own_files import OwnFiles
+from skyledger.pipeline.versions import pin_pipeline
 from skyledger.software.checks import AttemptChecker
 from skyledger.software.context import Context
 from skyledger.software.observations import Observation, merge_observations
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from tests.software.attempts import PAUSE, list_conflicts, requires_tracing
 
 
@@ -31,11 +34,22 @@ def test_marker_keeps_the_attempt_and_the_release_but_prevents_reuse(site):
 @requires_tracing
 @pytest.mark.parametrize(
     ("name", "contents", "suffix"),
-    [("ready", "1", "true"), ("ready", "", "cat $ROOT/ready"), ("pipeline/ready", "", "true")],
+    [("ready", "1", "true"), ("ready", "", "cat $ROOT/ready"), ("pipeline/ready", "1", "true")],
 )
-def test_appearance_of_data_or_of_an_own_file_discards_the_attempt(site, name, contents, suffix):
+def test_appearance_of_data_discards_the_attempt(site, name, contents, suffix):
     _, polling, _ = run_polling_job(site, name, contents, suffix)
     assert polling.discard_reasons == [f"{site.root}/{name}"]
+
+
+@requires_tracing
+def test_marker_in_the_pipeline_directory_contradicts_only_a_job_that_did_not_wait(site):
+    _, polling, late = run_polling_job(site, "pipeline/ready", "")
+    site.write_files({"pipeline/ready": None})
+    stage = StageSpec(("image",), command=("true",))
+    spec = pin_pipeline(PipelineSpec("1", stage, stage), site.pipeline_directory)
+    own_files = OwnFiles(spec, site.pipeline_directory)
+    assert (polling.discard_reasons, own_files.find_contradiction(polling.record)) == ([], None)
+    assert "ready was not submitted" in own_files.find_contradiction(late.record)
 
 
 @requires_tracing

@@ -7,7 +7,7 @@ never reused. An empty file that no attempt saw appear may be a setting, and is 
 from collections.abc import Iterable, Mapping
 
 from skyledger.software.evaluation import NO_LINK, PATH_ASPECTS
-from skyledger.software.records import ABSENT, FactKey, Facts, is_own_name
+from skyledger.software.records import ABSENT, FactKey, Facts
 
 MARKER_CAUSE = "the empty file appeared while the job polled for it"
 _MARKER_VALUES = frozenset((("type", ABSENT), ("type", "file"), ("size", "0"), ("link", NO_LINK)))
@@ -16,7 +16,7 @@ _MARKER_VALUES = frozenset((("type", ABSENT), ("type", "file"), ("size", "0"), (
 def record_appearance(facts: Facts, key: FactKey, value: str) -> bool:
     """Replace an absence by `value` if the path may be a marker. See `list_invalid_markers`."""
     aspect, name = key
-    if (aspect, facts[key], value) != ("type", ABSENT, "file") or is_own_name(name):
+    if (aspect, facts[key], value) != ("type", ABSENT, "file"):
         return False
     facts[key] = value
     return facts.setdefault(("opaque", name), MARKER_CAUSE) == MARKER_CAUSE
