@@ -16,6 +16,7 @@ from tests.history.checker.rows import fingerprint_manifest_row
 
 # Columns in which `tests.history.pipeline` lists the inputs that a patch job read.
 INPUT_COLUMNS = ["input_exposure_id", "input_detector", "input_sha256"]
+ROOT_PATHS = ("plan.bin", "ownership.json", "operations.json", "software.json", "provenance/", "index/")
 
 ImageKey = tuple[str, int]  # Exposure id and detector.
 
@@ -67,11 +68,7 @@ def load_release(directory: Path) -> Release:
         audit_log=operations["audit_log"],
         pipeline_parameters={item["version"]: item.get("parameters", {}) for item in operations["pipelines"]},
     )
-    root_files = {
-        path: digest
-        for path, digest in digests.items()
-        if path.startswith(("plan.bin", "ownership.json", "operations.json", "provenance/", "index/"))
-    }
+    root_files = {path: digest for path, digest in digests.items() if path.startswith(ROOT_PATHS)}
     if (root_digest := _hash_listing("skyledger.release.v5\n", root_files)) != release.root_digest:
         release.file_errors.append(f"the files have root digest {root_digest}, not {release.root_digest}")
     leaves, patch_rows = _read_leaves(directory), _read_catalog(directory)
