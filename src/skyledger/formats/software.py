@@ -57,4 +57,4 @@ def select_named_records(table: pa.Table, records: Sequence[FileRef]) -> list[Fi
 
 def format_record_path(digest: str) -> str:
     """Return the path of a record in an exported release."""
-    return f"software/{digest}.json.zlib"
+    return f"software/{digest}.zlib"
