@@ -224,8 +224,8 @@ def test_killed_worker_leaves_no_process_and_no_file(tmp_path, temporary_directo
 @pytest.mark.slow
 def test_result_of_a_script_that_changed_is_not_recorded(install_script):
     site = install_script('touch image mask; echo "# edited" >> "$0"')
-    run_images(site, [0, 1, 2], slot_count=1)
-    assert len(site.list_done_jobs()) == 1 and not site.failures  # Only the first read the submitted script.
+    run_images(site, [0, 1, 2])
+    assert not site.completions and not site.failures
     assert site.polls[-1].pipeline_version is None
 
 

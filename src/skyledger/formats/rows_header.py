@@ -110,9 +110,9 @@ def get_record_dtype(output_count: int, dimension: Dimension) -> np.dtype[np.voi
 def get_output_kinds(pipeline: PipelineSpec, stage: Stage) -> dict[str, FileKind]:
     """Return the kind of pack that holds each output of the stage, in the stage's order."""
     spec = pipeline.stages[stage.name]
-    kinds = dict.fromkeys(spec.outputs, FileKind.INTERMEDIATE)
-    kinds |= dict.fromkeys(pipeline.list_read_outputs(stage), FileKind.INPUT)
-    return kinds | dict.fromkeys(spec.publish, FileKind.PUBLISHED)
+    kinds = dict.fromkeys(pipeline.list_read_outputs(stage), FileKind.INPUT)
+    kinds |= dict.fromkeys(spec.publish, FileKind.PUBLISHED)
+    return {name: kinds.get(name, FileKind.INTERMEDIATE) for name in spec.outputs}
 
 
 def encode_rows(rows: Rows) -> memoryview:
