@@ -29,7 +29,9 @@ testbed = {{ slots_per_worker = 1, store_nodes = 2, round_trip_ms = 20 }}
 
 [pipeline]
 version = "1.0"
-image = {{ function = "survey:calibrate", outputs = ["image"] }}
+image.function = "survey:calibrate"
+image.outputs = ["image"]
+image.unchecked_inputs = ["{{pipeline}}/flat.fits"]  # The operator adds it after the submission.
 patch = {{ function = "survey:stack", inputs = ["image"], outputs = ["catalog"], publish = ["catalog"] }}
 """
 
