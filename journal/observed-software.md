@@ -124,3 +124,15 @@ Each case ran through the real commands as an unprivileged user. No fact was wro
 | A source that matched two pipeline versions was compared with neither | It is compared with the version that its rows name |
 | Jobs that share a process hide each other's external inputs | Open. Making each depend on all would rerun a slot's whole history for one redelivered file |
 | The import hook is on `PYTHONPATH`, which a wrapper may test or replace | Open. A `.pth` file would reach only the worker's own interpreter, not a conda environment's |
+
+## The flood after the switch
+
+`flood.toml` ran alternately with 8131c54 on 32 cores of a virtual machine that ran nothing else. All six runs verified.
+
+| Commit | Accepted jobs/s | Workers' CPU-s | Publication, s | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- |
+| 8131c54 | 205,911, 188,499, 201,328 | 619, 593, 579 | 2.1, 2.0, 1.8 | 224, 249, 115 |
+| fa2f739 | 160,890, 164,546, 211,101 | 780, 746, 611 | 6.5, 5.6, 4.7 | 219, 109, 0.4 |
+
+At similar waits the new build was 18 to 22% slower, although the expectation was a gain from deleting the workers' checks. Its only uncontended run was the fastest of all.
+The comparison covers every change since 8131c54, including plain Parquet encoding and the accounting of rows. Nothing was profiled.
