@@ -52,7 +52,12 @@ def snapshots():
         await take_snapshot(
             "successor",
             lyra,
-            lambda view: view.status.remaining_s and lyra.sky_map and lyra.sky_map.campaign == "dr2",
+            lambda view: (
+                view.exclusions
+                and view.status.remaining_s
+                and lyra.sky_map
+                and lyra.sky_map.campaign == "dr2"
+            ),
         )
         await cluster.finish_campaign()
         await take_snapshot("published", lyra, lambda view: view.status.release)
