@@ -125,6 +125,9 @@ Each case ran through the real commands as an unprivileged user. No fact was wro
 | Jobs that share a process hide each other's external inputs | Open. Making each depend on all would rerun a slot's whole history for one redelivered file |
 | The import hook is on `PYTHONPATH`, which a wrapper may test or replace | Open. A `.pth` file would reach only the worker's own interpreter, not a conda environment's |
 
+The test under continuous replacement failed once in CI: `execve` returned `ENOENT`, and the program was back before the tracer looked. That looked like a missing ELF loader,
+so the attempt counted with an opaque fact, and conflicted with nothing. The tracer now reads the loader's path, and discards the attempt if the whole chain exists.
+
 ## The flood after the switch
 
 `flood.toml` ran alternately with 8131c54 on 32 cores of a virtual machine that ran nothing else. All six runs verified.

@@ -11,7 +11,7 @@ import subprocess
 import pytest
 
 from skyledger.pipeline.loader import build_stage_context
-from skyledger.software import collection, records
+from skyledger.software import collection, recorder, records
 from skyledger.software.conflicts import ConflictDetector
 from skyledger.software.reuse import find_stale_fact
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
@@ -372,3 +372,31 @@ def test_password_file_decides_reuse_without_its_plain_digest(site):
 
 def test_listing_of_the_shared_memory_directory_is_a_fact(site):
     assert ("names", "/dev/shm") in site.run_job("echo /dev/shm/*.fits").record.facts
+
+
+@pytest.mark.parametrize("is_script", [False, True])
+def test_program_that_appears_just_after_its_failed_execution_discards_the_attempt(
+    site, monkeypatch, is_script
+):
+    site.write_files({"shadow": SHELL + "echo shadow"})
+    record_absence, program = recorder.Recorder._record_absence, f"{site.root}/bin/late"
+
+    def install_and_record(self, tracee, call, path):
+        if call.kind.operation == "execute" and path == program:
+            shutil.copy(f"{site.root}/shadow" if is_script else shutil.which("true"), program)
+        record_absence(self, tracee, call, path)
+
+    monkeypatch.setattr(recorder.Recorder, "_record_absence", install_and_record)
+    assert program in str(site.run_job(f"env {program}; true").discard_reasons)
+
+
+def test_missing_loader_is_a_fact(site):
+    with open(shutil.which("true"), "rb") as file:
+        contents = file.read().replace(b"/ld-linux", b"/no-linux", 1)
+    with open(os.open(f"{site.root}/bin/broken", os.O_WRONLY | os.O_CREAT, 0o755), "wb") as file:
+        file.write(contents)
+    attempt = site.run_job("env broken")
+    assert attempt.exit_code == 127 and not attempt.discard_reasons
+    assert [value for (_, name), value in attempt.record.facts.items() if "/no-linux" in name] == [
+        records.ABSENT
+    ]

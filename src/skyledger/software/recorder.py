@@ -12,6 +12,7 @@ from skyledger.software.calls import PathCall, read_file_status, read_new_path
 from skyledger.software.collection import FactCollector
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher
+from skyledger.software.elf import read_loader
 from skyledger.software.evaluation import (
     ACCESS_MODES,
     BYTECODE_DIRECTORY,
@@ -304,7 +305,7 @@ class Recorder:
 
     def _record_absence(self, tracee: Tracee, call: PathCall, path: str) -> None:
         """ENOENT may refer to the parent of a new file, or to a program's interpreter."""
-        operation = call.kind.operation
+        operation, program_path = call.kind.operation, path
         if operation == "create" or (operation == "open" and call.flags & os.O_CREAT):
             path = self._selector.resolve_path(os.path.dirname(path))
             if path:
@@ -312,13 +313,17 @@ class Recorder:
             return
         for _ in range(MAX_INTERPRETER_COUNT if operation == "execute" else 0):
             try:
-                interpreter = _read_interpreter(tracee, path)
+                interpreter = _read_interpreter(tracee, path) or read_loader(path)
                 self._collector.add_contents([path], path)
             except OSError:
                 break
-            if not (path := interpreter):
+            if interpreter is None:
                 self._collector.add_opaque_path(call.path, "its loader was missing, or it has just appeared")
                 return
+            if not interpreter:  # Every file of the chain exists, so one has appeared since the call.
+                self._collector.note_change(program_path)
+                return
+            path = interpreter
         self._collector.add_fact("type", path, ABSENT)
 
     def _record_destination(self, path: str) -> None:
