@@ -39,7 +39,8 @@ class Lease(Message, frozen=True):
     epoch: int
     jobs: bytes
     attempt: int  # From 1.
-    inputs: list[FileRef]  # Manifests of `graph.inputs[block]`, in that order (R4).
+    # The manifests of all blocks that `block` reads, over local and barrier edges, ascending by block (R4).
+    inputs: list[FileRef]
     is_urgent: bool  # The worker starts this lease before other queued leases.
     exclusion_reason: str | None = None  # An operator excluded these jobs: record that, and do not run them.
     resources: Resources = NO_RESOURCES  # The resources that each job needs.
@@ -133,6 +134,7 @@ class PollRequest(Message, frozen=True):
     file_check: FileCheckState | None = None  # The latest check that the worker has received.
     excluded_probe_ids: tuple[int, ...] = ()  # The latest probe leases whose job raised `ExcludeJob`.
     record_check: RecordCheckState | None = None  # The latest check that the worker has received.
+    stages: tuple[str, ...] = ()  # The worker runs only the stages with these names. Empty means all.
 
     @property
     def has_events(self) -> bool:
