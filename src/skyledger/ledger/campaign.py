@@ -57,6 +57,7 @@ class Campaign:
         self.history: list[OwnershipEvent] = []
         self.actions: list[AuditRecord] = []
         self.max_excluded_fraction = spec.policy.max_excluded_fraction
+        self._unapproved_stages: set[str] = set()
         self.is_paused = False
         self.awaits_supersession = False
         self.is_cancelled = False
@@ -126,6 +127,10 @@ class Campaign:
         return self.results.find_catalog_problem(
             is_final=self.is_complete, allow_distant_rows=self.spec.policy.allow_distant_rows
         )
+
+    def awaits_approval(self, stage_name: str) -> bool:
+        """Return whether no job may read the stage's results until an operator approves them."""
+        return stage_name in self._unapproved_stages
 
     def is_revoked(self, file: FileRef) -> bool:
         return file.epoch < self.records[file.block].epoch
@@ -229,6 +234,8 @@ class Campaign:
                 self.prune_sequence = sequence
             case control.RaiseExclusionLimit(fraction):
                 self.max_excluded_fraction = fraction
+            case control.ApproveStage(stage_name):
+                self._unapproved_stages.discard(stage_name)
             case control.UpdatePipeline(pipeline):
                 self.pipeline, self.pipeline_digest = pipeline, hash_pipeline(self.spec.plan, pipeline)
                 self.pipeline_digests.add(self.pipeline_digest)

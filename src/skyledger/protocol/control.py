@@ -48,6 +48,12 @@ class RaiseExclusionLimit(Message, frozen=True, tag="raise_exclusion_limit"):
     max_excluded_fraction: float
 
 
+class ApproveStage(Message, frozen=True, tag="approve_stage"):
+    """Lets readers use the accepted results of a stage with `needs_approval`. It cannot be withdrawn."""
+
+    stage: str
+
+
 class UpdatePipeline(Message, frozen=True, tag="update_pipeline"):
     pipeline: PipelineSpec
 
@@ -103,6 +109,7 @@ Action = (
     | ExcludeJobs
     | RetryJobs
     | RaiseExclusionLimit
+    | ApproveStage
     | UpdatePipeline
     | SiteAction
     | LocalAction

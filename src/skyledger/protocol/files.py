@@ -72,6 +72,25 @@ class VersionCount(Message, frozen=True):
     job_count: int
 
 
+class Histogram(Message, frozen=True):
+    """Counts of positive values, in the logarithmic buckets of `formats.usage`."""
+
+    first_bucket: int = 0
+    counts: bytes = b""  # A little-endian uint32 for each bucket from `first_bucket`.
+    maximum: float = 0.0
+
+
+class BlockUsage(Message, frozen=True):
+    """What a block's jobs used. It omits excluded, reused and adopted jobs."""
+
+    job_count: int
+    duration_s: float  # The sum over the attempts that gave the results.
+    earlier_attempt_count: int  # They failed, or lost their worker.
+    output_bytes: int
+    durations_s: Histogram
+    peak_memories_mib: Histogram
+
+
 class Seal(Message, frozen=True):
     """A block's manifest, with the totals that the control plane needs without reading it."""
 
@@ -89,6 +108,7 @@ class Seal(Message, frozen=True):
     # The earlier campaigns' blocks of which the manifest names a pack (R17.8).
     reused_blocks: Annotated[tuple[tuple[str, int], ...], AddedIn(2)] = ()
     record_count: Annotated[int, AddedIn(5)] = 0  # The software records that the manifest names (R18).
+    usage: Annotated[BlockUsage | None, AddedIn(5)] = None
 
     @property
     def reused_job_count(self) -> int:

@@ -69,6 +69,13 @@ class AddHolder(Message, frozen=True, tag="hold"):
     blocks: list[int]
 
 
+class DropRepeatedPacks(Message, frozen=True, tag="drop_repeated"):
+    """The proposer is short of space, so a stage that repeats these accepted blocks may run again (R8)."""
+
+    campaign: str
+    blocks: list[int]
+
+
 class Move(Message, frozen=True):
     block: int
     expected_epoch: int
@@ -103,6 +110,7 @@ Command = (
     | CreateCampaign
     | Checkpoint
     | AddHolder
+    | DropRepeatedPacks
     | Reassign
     | Rejoin
     | Publish

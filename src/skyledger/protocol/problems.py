@@ -18,6 +18,7 @@ class Severity(enum.StrEnum):
 class ProblemKind(enum.StrEnum):
     """The values are public: `status --json` prints them, and they label a metric."""
 
+    APPROVAL = enum.auto()
     CERTIFICATE = enum.auto()
     CHECKPOINT = enum.auto()
     DISK = enum.auto()

@@ -63,6 +63,8 @@ class BlockRecord(Message, frozen=True):
     epoch: int  # From 1.
     seal: Seal | None = None  # Set once the block is accepted. Only a cancellation clears it.
     holders: tuple[str, ...] = ()  # The sites that have stored the block's still needed files.
+    # Its intermediates are no longer kept for the stage that repeats it. See `DropRepeatedPacks`.
+    drops_repeated_packs: Annotated[bool, AddedIn(5)] = False
 
 
 class MoveReason(enum.StrEnum):
