@@ -27,6 +27,7 @@ class LogEntry(msgspec.Struct, omit_defaults=True):
     target_site: str | None = None
     pipeline_version: str | None = None
     max_excluded_fraction: float | None = None
+    stage: str | None = None
     job_count: int = 0
     jobs: list[tuple[int, bytes]] = []  # Blocks, each with a serialized `BitMap` of rows of its manifest.
     unconfirmed_job_count: int = 0  # The number of `jobs` in blocks with a version 1 manifest.
@@ -94,6 +95,7 @@ def _build_entry(record: AuditRecord, effect: ActionEffect) -> LogEntry:
         target_site=entry.details.get("site"),
         pipeline_version=entry.details.get("version"),
         max_excluded_fraction=entry.details.get("max_excluded_fraction"),
+        stage=entry.details.get("stage"),
         job_count=entry.details.get("job_count", 0),
         jobs=_encode_jobs(effect.jobs),
         unconfirmed_job_count=effect.unconfirmed_job_count,
