@@ -49,8 +49,8 @@ class Model:
         self._depths = [compute_depth(graph, shard) for shard in range(graph.shard_count)]
         self._median_depth = statistics.median(self._depths)
         sizes = resolve_output_sizes(config)
-        self.input_bytes = int(options.time_scale * sum(map(sizes.image.get, plan.pipeline.patch.inputs)))
-        self._published_bytes = int(options.time_scale * sizes.patch["catalog"])
+        self.input_bytes = int(options.time_scale * sum(map(sizes["image"].get, plan.pipeline.patch.inputs)))
+        self._published_bytes = int(options.time_scale * sizes["patch"]["catalog"])
         patch_job_count = sum(map(self._scale_patch_jobs, range(graph.shard_count), graph.job_counts))
         self.ideal_s = options.time_scale * compute_ideal_seconds(
             scenario, graph.image_job_count, patch_job_count

@@ -1,11 +1,13 @@
 import pytest
 
 from skyledger.plan import limits, projection
+from skyledger.plan.builder import build_plan
 from skyledger.plan.camera import build_single_detector_camera
 from skyledger.plan.plan import encode_plan
 from skyledger.system.errors import InputError
 from tests.plan.digests import compute_expansion_digest
 from tests.plan.plans import build_plan_around
+from tests.plan.stage_plans import parse_campaign
 
 LIMITS = {name: value for name, value in vars(limits).items() if isinstance(value, limits.Limit)}
 
@@ -14,7 +16,10 @@ LIMITS = {name: value for name, value in vars(limits).items() if isinstance(valu
 def test_each_limit_names_the_key_to_change(monkeypatch, name):
     monkeypatch.setattr(limits, name, LIMITS[name]._replace(maximum=2))
     with pytest.raises(InputError, match=rf"limit of 2 {LIMITS[name].subject}; .*(sky\.|\[exposures\])"):
-        build_plan_around((10, 10), 1)
+        if name in ("BLOCK_INPUTS", "PATCH_BANDS"):
+            build_plan(parse_campaign())
+        else:
+            build_plan_around((10, 10), 1)
 
 
 def test_one_shard_per_smallest_patch_is_refused():

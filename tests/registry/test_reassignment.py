@@ -134,7 +134,7 @@ def test_rebalancing_withholds_then_commits_then_proposes(is_job_done_first):
 
 
 def test_shard_is_not_rebalanced_until_an_input_has_reused_nothing(monkeypatch):
-    only_borders = replace(GRAPH, readers=[(), (), *[GRAPH.readers[BORDER]] * 3])
+    only_borders = replace(GRAPH, image_shards=[(), (), *[GRAPH.readers[BORDER]] * 3])
     site = ReassigningSite(graph=only_borders)
     unmatched_blocks = set(ALL_BLOCKS)
     monkeypatch.setattr(type(site.campaign), "awaits_reuse", lambda _, block: block in unmatched_blocks)

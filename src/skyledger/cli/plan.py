@@ -94,7 +94,7 @@ def summarize_campaign(config: CampaignConfig, conditions: Conditions) -> PlanSu
         and conditions.slot_count
         and (synthetic := config.pipeline.synthetic)
     ):
-        slot_seconds = synthetic.compute_slot_seconds(plan.graph.image_job_count, plan.graph.patch_job_count)
+        slot_seconds = synthetic.compute_slot_seconds(plan.graph.stage_job_counts)
         conditions = conditions._replace(duration_s=slot_seconds / conditions.slot_count or math.inf)
     add_forecast(sites, links, conditions, keep_intermediates=config.policy.keep_intermediates)
     ra = (convert_to_degrees(plan.exposures.ra) % 360).round(6)
@@ -115,8 +115,8 @@ def summarize_campaign(config: CampaignConfig, conditions: Conditions) -> PlanSu
         block_count=plan.graph.block_count,
         plan_bytes=len(encode_plan(plan)),
         unsized_outputs=[
-            *(f"image.{name}" for name in plan.pipeline.image.outputs if name not in sizes.image),
-            *(f"patch.{name}" for name in plan.pipeline.patch.outputs if name not in sizes.patch),
+            *(f"image.{name}" for name in plan.pipeline.image.outputs if name not in sizes.get("image", {})),
+            *(f"patch.{name}" for name in plan.pipeline.patch.outputs if name not in sizes.get("patch", {})),
         ],
         sites=sites,
         links=links,
@@ -130,7 +130,7 @@ def resolve_output_sizes(config: CampaignConfig) -> OutputSizes:
     dtypes = get_output_dtypes(synthetic.image_pixels, synthetic.image_bytes)
     image = {name: dtype.itemsize for name, dtype in dtypes.items()}
     patch = {"catalog": 1500 + 28 * synthetic.rows_per_patch}  # A fit to journal/parquet-encodings.md.
-    return OutputSizes(image | sizes.image, patch | sizes.patch)
+    return {"image": image | sizes.get("image", {}), "patch": patch | sizes.get("patch", {})}
 
 
 def _describe_inputs(summary: PlanSummary) -> dict[str, str]:

@@ -177,11 +177,8 @@ class Policy(Section, frozen=True):
         return replace(spec, tolerated_exclusion_count=DEFAULT_TOLERATED_EXCLUSION_COUNT)
 
 
-class OutputSizes(Section, frozen=True):
-    """The expected bytes per job of each stage's outputs, by name. Only `skyledger plan` uses them."""
-
-    image: dict[str, ByteCount] = {}
-    patch: dict[str, ByteCount] = {}
+# The expected bytes per job, by stage and output. Only `skyledger plan` uses them.
+OutputSizes = dict[str, dict[str, ByteCount]]
 
 
 class CampaignConfig(Section, frozen=True):
@@ -194,7 +191,7 @@ class CampaignConfig(Section, frozen=True):
         default_factory=lambda: {"lyra": 40.0, "westhaven": 35.0, "northmoor": 25.0}
     )
     policy: Policy = Policy()
-    output_bytes: OutputSizes = OutputSizes()
+    output_bytes: OutputSizes = {}
     reuse_from: str | None = None
     rerun: RerunConfig | tuple[RerunConfig, ...] = ()
     # Applies to `reuse_from` and the superseded campaign. "unchanged" omits the images whose row changed,
@@ -239,11 +236,12 @@ class CampaignConfig(Section, frozen=True):
                 raise ValueError(f"exposures.{key} = {list(sites)} has no site with a positive share")
 
     def _validate_output_bytes(self) -> None:
-        pipeline = resolve_pipeline(self.pipeline)
-        for stage in ("image", "patch"):
-            outputs = getattr(pipeline, stage).outputs
-            for name in getattr(self.output_bytes, stage):
-                if name not in outputs:
+        stages = resolve_pipeline(self.pipeline).stages
+        for stage, sizes in self.output_bytes.items():
+            if stage not in stages:
+                raise ValueError(f"unknown key output_bytes.{stage}; expected one of {', '.join(stages)}")
+            for name in sizes:
+                if name not in (outputs := stages[stage].outputs):
                     raise ValueError(f"output_bytes.{stage}: {name!r} is not one of {', '.join(outputs)}")
 
 

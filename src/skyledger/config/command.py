@@ -3,6 +3,8 @@
 import re
 from collections.abc import Callable, Collection, Sequence
 
+from skyledger.specs.stages import Dimension
+
 PIPELINE_PREFIX = "{pipeline}/"
 # The worker's own installation decides these, so they alone may be part of the program's name.
 SITE_PLACEHOLDERS = ("pipeline", "python")
@@ -19,6 +21,13 @@ IMAGE_PLACEHOLDERS = (
     "row.COLUMN",
 )
 PATCH_PLACEHOLDERS = (*_COMMON_PLACEHOLDERS, "patch", "order", "corners")
+JOB_PLACEHOLDERS = {
+    Dimension.DETECTOR: IMAGE_PLACEHOLDERS,
+    Dimension.EXPOSURE: (*_COMMON_PLACEHOLDERS, "exposure_id", "band", "rotation", "mjd"),
+    Dimension.SURVEY: ("site", "attempt"),
+    Dimension.PATCH_BAND: (*PATCH_PLACEHOLDERS, "band"),
+    Dimension.PATCH: PATCH_PLACEHOLDERS,
+}
 
 _TOKEN = re.compile(r"\{\{|\}\}|\{([^{}]*)\}")
 

@@ -1,40 +1,39 @@
 """The `[pipeline]` table of a campaign file."""
 
-import math
 import re
 from typing import Annotated, Any
 
 from msgspec import Meta
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from skyledger.config.command import (
     COMMAND_PLACEHOLDERS,
-    IMAGE_PLACEHOLDERS,
-    PATCH_PLACEHOLDERS,
+    JOB_PLACEHOLDERS,
     list_placeholders,
     validate_command,
 )
 from skyledger.config.schema import (
     CoreCount,
-    Fraction,
     Gigabytes,
     PositiveSeconds,
-    Seconds,
     Section,
     convert_section,
 )
+from skyledger.config.stage_graph import StageDraft, resolve_stages, validate_repeats
+from skyledger.config.synthetic import SyntheticPipeline
 from skyledger.specs.pipeline import (
     CONTAINER_DIGEST,
     LOG_OUTPUT,
     REFERENCE_COLUMN,
-    SYNTHETIC_MODULE,
     UNOBSERVED_ENVIRONMENT,
     UNRECORDED_ENVIRONMENT,
     ExternalInputSpec,
     PipelineSpec,
     StageSpec,
+    arrange_stage_fields,
 )
 from skyledger.specs.reuse import StageName
+from skyledger.specs.stages import MAX_STAGES, SHORTHAND_STAGES, Dimension, Stage
 
 Environment = Annotated[str, Meta(min_length=1, max_length=1024)]
 EnvironmentDigest = Annotated[
@@ -45,23 +44,6 @@ VariableNames = Annotated[tuple[Annotated[str, Meta(pattern="^[^=*\\s]+$")], ...
 _UNCHECKED_INPUT = re.compile(
     r"(/|\{(pipeline|package|prefix|base_prefix|home)\}/|row\.|env\.).*|network\..+:(\d+|\*)", re.DOTALL
 )
-
-
-class SyntheticPipeline(Section, frozen=True):
-    image_pixels: Annotated[int, Meta(ge=1, le=4096)] = 8
-    image_bytes: Annotated[int, Meta(ge=0, le=1 << 30)] = 0
-    image_seconds: Seconds = 0.0
-    patch_seconds: Seconds = 0.0
-    duration_sigma: Annotated[float, Meta(ge=0, le=10)] = 0.0
-    rows_per_patch: Annotated[int, Meta(ge=0, le=10_000_000)] = 100
-    failure_rate: Fraction = 0.0
-    straggler_rate: Fraction = 0.0
-    deterministic: bool = False
-
-    def compute_slot_seconds(self, image_job_count: float, patch_job_count: float) -> float:
-        """Return the expected sleep of one normal attempt of every job."""
-        median_total_s = image_job_count * self.image_seconds + patch_job_count * self.patch_seconds
-        return median_total_s * math.exp(self.duration_sigma**2 / 2)
 
 
 class StageConfig(Section, frozen=True):
@@ -97,6 +79,10 @@ class StageConfig(Section, frozen=True):
     shares_module_state: bool = False
 
     def __post_init__(self) -> None:
+        self._validate_settings()
+        _validate_tables(self.build_spec())
+
+    def _validate_settings(self) -> None:
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
             raise ValueError(f"max_memory_gb = {self.max_memory_gb:g} requires a memory_gb of at most that")
         for item in self.unchecked_inputs:
@@ -105,10 +91,12 @@ class StageConfig(Section, frozen=True):
                     f'unchecked_inputs: {item!r} must be an absolute path, "{{pipeline}}/PATH", '
                     '"row.COLUMN", "env.NAME" or "network.HOST:PORT"'
                 )
-        _validate_tables(self.build_spec())
+
+    def _convert_to_spec(self) -> StageSpec:
+        return convert_section(self, StageSpec, observe=self.observe is not False)
 
     def build_spec(self) -> StageSpec:
-        spec = convert_section(self, StageSpec, observe=self.observe is not False)
+        spec = self._convert_to_spec()
         implied = (name for name in self.outputs if name in self.tables and name not in self.publish)
         return replace(spec, publish=(*self.publish, *implied))
 
@@ -130,10 +118,39 @@ def _validate_tables(stage: StageSpec) -> None:
             )
 
 
+def _validate_table_columns(stage: StageSpec) -> None:
+    for name in stage.table_columns:
+        stage.parse_table_columns(name)
+        if name not in stage.tables:
+            raise ValueError(f"table_columns.{name} requires {name!r} in tables")
+
+
+class NamedStageConfig(StageConfig, frozen=True):
+    """`[pipeline.stages.NAME]`. `config.stage_graph` checks the keys that involve other stages."""
+
+    outputs: Annotated[tuple[str, ...], Meta(max_length=64)] = ()
+    dimension: Dimension | None = None
+    repeats: str | None = None
+    needs_approval: bool = False
+
+    def __post_init__(self) -> None:
+        if self.repeats is not None:
+            validate_repeats(self)
+        elif self.dimension is None or not self.outputs:
+            raise ValueError("set dimension and outputs, or else repeats")
+        else:
+            self._validate_settings()
+            _validate_table_columns(self._convert_to_spec())
+
+    def build_spec(self) -> StageSpec:
+        return self._convert_to_spec()
+
+
 class PipelineConfig(Section, frozen=True):
     version: Annotated[str, Meta(min_length=1, max_length=128)] = "1"
     image: StageConfig | None = None
     patch: StageConfig | None = None
+    stages: Annotated[dict[str, NamedStageConfig], Meta(max_length=MAX_STAGES)] = {}
     parameters: dict[str, Any] = {}
     synthetic: SyntheticPipeline | None = None
     files: tuple[str, ...] = ()
@@ -144,12 +161,34 @@ class PipelineConfig(Section, frozen=True):
 
     def __post_init__(self) -> None:
         if self.synthetic is not None:
-            if self.image or self.patch or self.parameters or self.files:
-                raise ValueError("synthetic cannot be combined with image, patch, parameters or files")
-            resolve_pipeline(self)
-            return
+            if self.image or self.patch or self.stages or self.parameters or self.files:
+                raise ValueError(
+                    "synthetic cannot be combined with image, patch, stages, parameters or files"
+                )
+        elif not self.stages:
+            self._validate_shorthand()
+        elif self.image or self.patch:
+            raise ValueError("stages cannot be combined with image or patch, its shorthand for two stages")
+        pipeline = resolve_pipeline(self)
+        for name, stage in self.list_stages().items():
+            key = pipeline.format_stage_key(name).removeprefix("pipeline.")
+            self._validate_placeholders(key, stage, pipeline.get_stage(name).dimension)
+
+    def list_stages(self) -> dict[str, StageConfig]:
+        """Return the table of each stage that the file gives code to. A second instance has the first's."""
+        if self.image and self.patch:
+            return {"image": self.image, "patch": self.patch}
+        return {name: self.stages[stage.repeats or name] for name, stage in self.stages.items()}
+
+    def get_reuse_versions(self) -> dict[StageName, tuple[str, ...]]:
+        return {name: item.reuse_versions for name, item in self.list_stages().items() if item.reuse_versions}
+
+    def _validate_shorthand(self) -> None:
         if self.image is None or self.patch is None:
-            raise ValueError("set [pipeline.synthetic], or both [pipeline.image] and [pipeline.patch]")
+            raise ValueError(
+                "set [pipeline.synthetic], or both [pipeline.image] and [pipeline.patch], "
+                "or [pipeline.stages.NAME] for each stage"
+            )
         if self.image.inputs or self.image.publish:
             raise ValueError("image.inputs and image.publish are not allowed; they belong to the patch stage")
         if self.image.catalog_columns:
@@ -159,42 +198,32 @@ class PipelineConfig(Section, frozen=True):
         for name in self.patch.inputs:
             if name not in self.image.outputs:
                 raise ValueError(f"patch.inputs: {name!r} is not in image.outputs")
-        resolve_pipeline(self)
-        self._validate_placeholders("image", self.image, IMAGE_PLACEHOLDERS)
-        self._validate_placeholders("patch", self.patch, PATCH_PLACEHOLDERS)
 
-    def get_reuse_versions(self) -> dict[StageName, tuple[str, ...]]:
-        stages = {"image": self.image, "patch": self.patch}
-        return {
-            name: stage.reuse_versions for name, stage in stages.items() if stage and stage.reuse_versions
-        }
-
-    def _validate_placeholders(self, key: str, stage: StageConfig, job_placeholders: tuple[str, ...]) -> None:
-        _validate_external_inputs(
-            key,
-            stage,
-            [*job_placeholders, *(f"parameters.{name}" for name in self.parameters | stage.parameters)],
-        )
+    def _validate_placeholders(self, key: str, stage: StageConfig, dimension: Dimension) -> None:
+        parameters = [f"parameters.{name}" for name in self.parameters | stage.parameters]
+        _validate_external_inputs(key, stage, dimension, [*JOB_PLACEHOLDERS[dimension], *parameters])
         if stage.command is not None:
             placeholders = [
-                *job_placeholders,
+                *JOB_PLACEHOLDERS[dimension],
                 *COMMAND_PLACEHOLDERS,
                 *(f"external_inputs.{name}" for name in stage.external_inputs),
-                *(f"parameters.{name}" for name in self.parameters | stage.parameters),
+                *parameters,
                 *(f"output.{name}" for name in stage.outputs if name != LOG_OUTPUT),
                 *(f"{kind}.{name}" for kind in ("inputs", "input_list") for name in stage.inputs),
             ]
             validate_command(f"{key}.command", stage.command, placeholders)
 
 
-def _validate_external_inputs(stage_name: str, stage: StageConfig, placeholders: list[str]) -> None:
+def _validate_external_inputs(
+    stage_key: str, stage: StageConfig, dimension: Dimension, placeholders: list[str]
+) -> None:
     for name, spec in stage.external_inputs.items():
-        key = f"{stage_name}.external_inputs.{name}"
+        key = f"{stage_key}.external_inputs.{name}"
         if f"external_{name}" in stage.outputs:
             raise ValueError(f"{key} and the output external_{name} would have the same provenance columns")
-        if spec.sha256_column is not None and stage_name == "patch":
+        if spec.sha256_column is not None and dimension is not Dimension.DETECTOR:
             raise ValueError(
-                f"{key}.sha256_column is not allowed; a patch job has no row of the exposure table"
+                f"{key}.sha256_column is not allowed; a {dimension} job has no row of the exposure table"
             )
         for path in spec.list_paths():
             if not path.startswith(("/", "{")):
@@ -208,25 +237,26 @@ def _validate_external_inputs(stage_name: str, stage: StageConfig, placeholders:
 
 
 def resolve_pipeline(config: PipelineConfig) -> PipelineSpec:
-    synthetic = config.synthetic
-    if synthetic is None:
-        assert config.image is not None and config.patch is not None
-        image, patch = (_resolve_stage(stage, config) for stage in (config.image, config.patch))
-        return PipelineSpec(config.version, image, patch, config.parameters, config.files)
-    image = StageSpec(
-        outputs=("image", "variance", "mask", "psf", "sources"),
-        batch_function=_format_synthetic_reference("calibrate_images", synthetic.image_seconds),
-        in_worker=synthetic.image_seconds > 0,
-    )
-    patch = StageSpec(
-        outputs=("coadd", "catalog"),
-        batch_function=_format_synthetic_reference("stack_patches", synthetic.patch_seconds),
-        in_worker=synthetic.patch_seconds > 0,
-        inputs=("image",),
-        publish=("catalog",),
-    )
-    image, patch = (_set_environment(stage, config) for stage in (image, patch))
-    return PipelineSpec(config.version, image, patch, asdict(synthetic))
+    table: tuple[Stage, ...] = SHORTHAND_STAGES
+    parameters = config.parameters
+    if synthetic := config.synthetic:
+        table, specs, parameters = synthetic.build_stages()
+        specs = {
+            name: spec if spec.is_gathering else _set_environment(spec, config)
+            for name, spec in specs.items()
+        }
+    elif config.stages:
+        drafts = {
+            name: StageDraft(stage.dimension, _resolve_stage(stage, config), stage.needs_approval)
+            for name, stage in config.stages.items()
+            if stage.dimension and not stage.repeats
+        }
+        repeats = {name: stage.repeats for name, stage in config.stages.items() if stage.repeats is not None}
+        table, specs = resolve_stages(drafts, repeats)
+    else:
+        specs = {name: _resolve_stage(stage, config) for name, stage in config.list_stages().items()}
+    fields = arrange_stage_fields(table, specs)
+    return PipelineSpec(config.version, parameters=parameters, files=config.files, **fields)
 
 
 def _resolve_stage(stage: StageConfig, defaults: PipelineConfig) -> StageSpec:
@@ -250,7 +280,3 @@ def _set_environment(stage: StageSpec, defaults: PipelineConfig) -> StageSpec:
         )
     accepted = stage.reuse_environments or defaults.reuse_environments
     return replace(stage, environment=environment, reuse_environments=accepted)
-
-
-def _format_synthetic_reference(function_name: str, sleep_s: float) -> str:
-    return f"{SYNTHETIC_MODULE}:{function_name}{'_with_sleep' if sleep_s > 0 else ''}"

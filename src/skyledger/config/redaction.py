@@ -68,12 +68,8 @@ def truncate_unredacted_text(text: str, max_length: int) -> str:
 
 def redact_pipeline(pipeline: PipelineSpec) -> PipelineSpec:
     """Replace each setting that a campaign file could no longer have, and keep all others."""
-    return replace(
-        pipeline,
-        parameters=_redact_entries(pipeline.parameters, REDACTED),
-        image=_redact_stage(pipeline.image),
-        patch=_redact_stage(pipeline.patch),
-    )
+    stages = {name: _redact_stage(stage) for name, stage in pipeline.stages.items()}
+    return replace(pipeline.replace_stages(stages), parameters=_redact_entries(pipeline.parameters, REDACTED))
 
 
 def has_credential(value: object) -> bool:

@@ -37,8 +37,7 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
         for key, stage in spec.stages.items()
     }
     return replace(
-        spec,
-        **stages,
+        spec.replace_stages(stages),
         code_digest_version=CODE_DIGEST_VERSION,
         code_digest=_hash_files(find_code_files(spec, directory)),
         submitted_files=record_submitted_files(spec, directory),
@@ -87,7 +86,7 @@ def _encode_settings(spec: PipelineSpec, stored: PipelineSpec) -> bytes:
         for key, stage in spec.stages.items()
     }
     digests = {"code_digest": "", "code_digest_version": 0, "imported_modules": (), "submitted_files": b""}
-    return msgspec.msgpack.encode(replace(spec, **stages, **digests, files=()))
+    return msgspec.msgpack.encode(replace(spec.replace_stages(stages), **digests, files=()))
 
 
 def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Path]:
@@ -95,7 +94,7 @@ def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Pat
     importlib.invalidate_caches()
     files = _find_declared_files(spec.list_files(), directory)
     for key, stage in spec.stages.items():
-        if stage.command:
+        if stage.command or stage.is_gathering:
             files |= _find_entry_files(key, stage, directory)
         else:
             files |= _find_package_files(key, stage.module_name, directory)
@@ -107,6 +106,8 @@ def find_code_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Pat
 
 def _find_entry_files(key: str, stage: StageSpec, directory: Path | None) -> dict[str, Path]:
     """Return the function's module, or the files that the command's arguments name literally."""
+    if stage.is_gathering:
+        return {}
     if stage.command is None:
         files = _find_package_files(key, stage.module_name, directory)
         stem = stage.module_name.replace(".", "/")

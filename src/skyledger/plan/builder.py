@@ -13,16 +13,17 @@ from skyledger.plan import limits
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.camera import Camera
 from skyledger.plan.candidates import compute_cell_vectors
+from skyledger.plan.exposure_blocks import ExposureBlocks, divide_exposures
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import list_extent_cells
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
-from skyledger.plan.scan import ScanResult, estimate_patches_per_image, scan_images
+from skyledger.plan.scan import ScanResult, estimate_patches_per_image, scan_bands, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
 from skyledger.plan.survey import load_campaign_survey
 from skyledger.plan.tables.exposure_table import Survey
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.specs.stages import Stage
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
 
@@ -51,28 +52,81 @@ def assemble_plan(
     limits.IMAGE_JOBS.check_count(len(exposures) * camera.detector_count)
     limits.EXPOSURE_OVERLAPS.check_count(patches_per_image * camera.detector_count)
     extent_order = choose_max_shard_order(sky, camera)
-    scan = scan_images(exposures, camera, sky.patch_order, extent_order)
+    dimensions = {stage.dimension for stage in pipeline.stage_table}
+    no_values = np.empty(0, np.int64)
+    if Dimension.PATCH_BAND in dimensions:
+        scan, patch_bands = scan_bands(exposures, camera, sky.patch_order, extent_order)
+    else:
+        scan, patch_bands = scan_images(exposures, camera, sky.patch_order, extent_order), no_values
     cells = sort_unique(scan.patches >> (2 * (sky.patch_order - extent_order)))
     job_counts = _estimate_job_counts(scan, cells, extent_order)
     shards = choose_shards(sky, camera, cells, job_counts, base)
     limits.SHARDS.check_count(len(shards))
     first_cells = np.searchsorted(cells, shards.compute_cell_ranges(extent_order)[0])
     limits.SHARD_INPUTS.check_count(np.add.reduceat(job_counts, first_cells).max() * patches_per_image)
-    graph = _build_graph(scan, shards, exposures, pipeline.stage_table, sky.patch_order, extent_order)
+    exposure_blocks = ExposureBlocks(no_values, [], [], [])
+    if Dimension.EXPOSURE in dimensions:
+        exposure_blocks = divide_exposures(exposures, camera, shards)
+    image_counts = _count_block_images(scan, shards, extent_order)
+    starts, stops = np.searchsorted(scan.patches, shards.compute_cell_ranges(sky.patch_order))
+    block_job_counts = {
+        Dimension.DETECTOR: list(image_counts.values()),
+        Dimension.EXPOSURE: exposure_blocks.job_counts,
+        Dimension.SURVEY: [1],
+        Dimension.PATCH: (stops - starts).tolist(),
+    }
+    if len(patch_bands):
+        band_counts = np.bitwise_count(patch_bands)
+        block_job_counts[Dimension.PATCH_BAND] = np.add.reduceat(band_counts, starts, dtype=np.int64).tolist()
+    stages = sorted(pipeline.stage_table, key=lambda stage: not stage.has_catalog)
+    no_shards: list[tuple[int, ...]] = [()] * len(shards)
+    graph = BlockGraph(
+        shard_centers=_compute_shard_centers(shards),
+        job_counts=[count for stage in stages for count in block_job_counts[stage.dimension]],
+        image_shards=no_shards + [block_shards for block_shards, _ in image_counts],
+        site_sets=list(exposures.site_sets),
+        site_set_indexes=[site_code for _, site_code in image_counts] if exposures.site_sets else [],
+        stages=pipeline.stage_table,
+        exposure_shards=exposure_blocks.shards,
+        exposure_overlaps=exposure_blocks.overlaps,
+    )
     limits.BLOCK_JOBS.check_count(max(graph.job_counts))
-    return Plan(graph, pipeline, sky.patch_order, camera, exposures, shards, scan.patches)
+    _check_input_counts(
+        graph, camera.detector_count * int(np.bincount(exposure_blocks.row_blocks).max(initial=0))
+    )
+    return Plan(
+        graph,
+        pipeline,
+        sky.patch_order,
+        camera,
+        exposures,
+        shards,
+        scan.patches,
+        patch_bands=patch_bands,
+        exposure_blocks=exposure_blocks.row_blocks,
+    )
+
+
+def _check_input_counts(graph: BlockGraph, max_exposure_block_images: int) -> None:
+    for stage in graph.stages:
+        for source in stage.sources:
+            if stage.dimension is Dimension.SURVEY:
+                limits.BLOCK_INPUTS.check_count(graph.stage_job_counts[source])
+            elif stage.dimension is Dimension.EXPOSURE:
+                limits.BLOCK_INPUTS.check_count(max_exposure_block_images)
 
 
 def _check_external_columns(pipeline: PipelineSpec, columns: tuple[str, ...]) -> None:
-    for name, spec in pipeline.image.external_inputs.items():
-        placeholders = [item for path in spec.list_paths() for item in list_placeholders(path)]
-        used = [item.removeprefix("row.") for item in placeholders if item.startswith("row.")]
-        for column in filter(None, [*used, spec.sha256_column]):
-            if column not in columns:
-                raise InputError(
-                    f"pipeline.image.external_inputs.{name}: job.row has no column {column!r}; "
-                    f"it has {list(columns)}"
-                )
+    for stage_name, stage in pipeline.stages.items():
+        for name, spec in stage.external_inputs.items():
+            placeholders = [item for path in spec.list_paths() for item in list_placeholders(path)]
+            used = [item.removeprefix("row.") for item in placeholders if item.startswith("row.")]
+            for column in filter(None, [*used, spec.sha256_column]):
+                if column not in columns:
+                    raise InputError(
+                        f"{pipeline.format_stage_key(stage_name)}.external_inputs.{name}: "
+                        f"job.row has no column {column!r}; it has {list(columns)}"
+                    )
 
 
 def _estimate_job_counts(scan: ScanResult, cells: IntArray, extent_order: int) -> FloatArray:
@@ -84,29 +138,15 @@ def _estimate_job_counts(scan: ScanResult, cells: IntArray, extent_order: int) -
     return np.asarray(np.bincount(cell_index, weights[extent_index] * is_observed), np.float64)
 
 
-def _build_graph(
-    scan: ScanResult,
-    shards: Shards,
-    exposures: Exposures,
-    stages: tuple[Stage, ...],
-    patch_order: int,
-    extent_order: int,
-) -> BlockGraph:
+def _count_block_images(
+    scan: ScanResult, shards: Shards, extent_order: int
+) -> dict[tuple[tuple[int, ...], int], int]:
+    """Return the job count of each image block in order, by its shards and site code."""
     image_counts: Counter[tuple[tuple[int, ...], int]] = Counter()
     extent_readers = shards.find_readers(scan.list_extents(), extent_order)
     for readers, ((_, site_code), image_count) in zip(extent_readers, scan.image_counts.items(), strict=True):
         image_counts[readers, site_code] += image_count
-    blocks = sorted(image_counts)
-    starts, stops = np.searchsorted(scan.patches, shards.compute_cell_ranges(patch_order))
-    no_readers: list[tuple[int, ...]] = [()] * len(shards)
-    return BlockGraph(
-        shard_centers=_compute_shard_centers(shards),
-        job_counts=(stops - starts).tolist() + [image_counts[block] for block in blocks],
-        readers=no_readers + [readers for readers, _ in blocks],
-        site_sets=list(exposures.site_sets),
-        site_set_indexes=[site_code for _, site_code in blocks] if exposures.site_sets else [],
-        stages=stages,
-    )
+    return dict(sorted(image_counts.items()))
 
 
 def _compute_shard_centers(shards: Shards) -> list[tuple[float, float, float]]:

@@ -48,11 +48,16 @@ class _CellBounds(NamedTuple):
     offsets: FloatArray
 
 
+def compute_extent_radius(camera: Camera) -> float:
+    """Return a bound on the distance from an image's centre to any point of its bounding boxes."""
+    return _EXTENT_RADII * camera.detector_radius + _NEAR_MISS_DISTANCE
+
+
 class CandidateFinder:
     def __init__(self, exposures: Exposures, camera: Camera) -> None:
         self._exposures = exposures
         self._camera = camera
-        self._extent_radius = _EXTENT_RADII * camera.detector_radius + _NEAR_MISS_DISTANCE
+        self._extent_radius = compute_extent_radius(camera)
 
     def find_images(self, cells: Sequence[tuple[int, int]]) -> tuple[IntArray, IntArray]:
         """Return ascending (exposure index, detector) of the images whose extent may intersect all `cells`.

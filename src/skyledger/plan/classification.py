@@ -18,12 +18,13 @@ class ImageClassifier:
     def __init__(self, plan: Plan, blocks: list[int]) -> None:
         self._plan = plan
         self._box_labels: dict[int, IntArray] = {}  # By face.
-        readers = dict.fromkeys(plan.graph.readers[block] for block in blocks)
+        readers = dict.fromkeys(plan.graph.image_shards[block] for block in blocks)
         self._labels = {item: label for label, item in enumerate(readers)}
         # Indexed by label and site code. The last label stands for all other readers.
         self._table = np.full((len(readers) + 1, plan.exposures.site_code_count), OTHER_BLOCK, np.int32)
         for index, block in enumerate(blocks):
-            self._table[self._labels[plan.graph.readers[block]], plan.graph.get_site_set_index(block)] = index
+            label = self._labels[plan.graph.image_shards[block]]
+            self._table[label, plan.graph.get_site_set_index(block)] = index
 
     def classify_images(self, footprints: Footprints, exposure_index: IntArray) -> IntArray:
         """Return the index of each image's block in `blocks`, or OTHER_BLOCK."""

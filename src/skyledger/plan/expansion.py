@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,8 @@ from skyledger.plan.candidates import CandidateFinder
 from skyledger.plan.classification import ImageClassifier
 from skyledger.plan.footprints import Footprints, project_in_chunks
 from skyledger.plan.images import ImageColumns, describe_images
+from skyledger.plan.job_inputs import JobInputs, compute_job_inputs
+from skyledger.plan.job_keys import JobKeys, list_patch_bands
 from skyledger.plan.plan import Plan
 from skyledger.specs.stages import Dimension
 from skyledger.system.errors import SkyledgerError
@@ -21,6 +24,7 @@ from skyledger.system.errors import SkyledgerError
 _CHUNK_IMAGES = 24_000  # Bounds the temporary arrays.
 _MAX_CACHED_JOBS = 4_000_000  # 24 MB
 _MAX_CACHED_INPUTS = 8_000_000  # About 60 MB
+_CACHE_ENTRY_COST = 100
 _INDEX_BITS = 32
 _INDEX_MASK = (1 << _INDEX_BITS) - 1
 
@@ -63,6 +67,10 @@ class PlanExpander:
         # Each lock is held while its cache is filled, so concurrent requests compute a result once.
         self._block_lock = threading.Lock()
         self._shard_lock = threading.Lock()
+        self._input_lock = threading.Lock()
+        self._inputs: LRUCache[tuple[int, str], JobInputs] = LRUCache(
+            _MAX_CACHED_INPUTS, lambda inputs: min(len(inputs.rows) + _CACHE_ENTRY_COST, _MAX_CACHED_INPUTS)
+        )
         self._blocks: LRUCache[int, ImageJobs] = LRUCache(
             _MAX_CACHED_JOBS, lambda jobs: min(len(jobs), _MAX_CACHED_JOBS)
         )
@@ -70,14 +78,50 @@ class PlanExpander:
             _MAX_CACHED_INPUTS, lambda inputs: min(len(inputs.images), _MAX_CACHED_INPUTS)
         )
 
+    def expand_jobs(self, block: int) -> JobKeys:
+        """Return the keys of the jobs of any stage's block, in job order."""
+        plan, dimension = self.plan, self.plan.graph.get_dimension(block)
+        if dimension is Dimension.DETECTOR:
+            images = self.expand_image_block(block)
+            return JobKeys(len(images), images.exposure_index, images.detector)
+        offset = plan.graph.get_offset(block)
+        if dimension is Dimension.EXPOSURE:
+            rows, starts = self._exposure_jobs
+            return JobKeys(plan.graph.job_counts[block], rows[starts[offset] : starts[offset + 1]])
+        if dimension is Dimension.SURVEY:
+            return JobKeys(1)
+        patches = self.list_patches(offset)
+        if dimension is Dimension.PATCH:
+            return JobKeys(len(patches), patch=patches)
+        indexes, band_code = list_patch_bands(plan.patch_bands[plan.patches.searchsorted(patches)])
+        return JobKeys(len(indexes), patch=patches[indexes], band_code=band_code)
+
+    def expand_inputs(self, block: int, source: str) -> JobInputs:
+        """Return the jobs of the stage `source` that each job of `block` reads."""
+        with self._input_lock:
+            if (block, source) not in self._inputs:
+                self._inputs[block, source] = compute_job_inputs(self, block, source)
+            return self._inputs[block, source]
+
+    @cached_property
+    def _exposure_jobs(self) -> tuple[IntArray, IntArray]:
+        """The exposures' first rows in the order of blocks and jobs, and the index at which each begins."""
+        plan = self.plan
+        rows = np.flatnonzero(plan.exposures.first_rows == np.arange(plan.exposure_count))
+        keys = np.sort(plan.exposure_blocks[rows].astype(np.int64) << _INDEX_BITS | rows)
+        starts = keys.searchsorted(np.arange(len(plan.graph.exposure_shards) + 1) << _INDEX_BITS)
+        return (keys & _INDEX_MASK).astype(np.int32), starts
+
     def expand_image_block(self, block: int) -> ImageJobs:
+        """`block` belongs to any detector stage."""
         graph = self.plan.graph
         if not (0 <= block < graph.block_count and graph.get_dimension(block) is Dimension.DETECTOR):
             raise ValueError(f"block {block} is not an image block")
+        block = graph.get_image_block(block)
         with self._block_lock:
             if block in self._blocks:
                 return self._blocks[block]
-            expanded = self._expand_blocks_read_by(graph.readers[block])
+            expanded = self._expand_blocks_read_by(graph.image_shards[block])
             self._blocks.update(expanded)
             return expanded[block]
 
@@ -89,13 +133,13 @@ class PlanExpander:
         return self.plan.rows.get_row(int(exposure_index), int(detector))
 
     def find_image_blocks(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
-        """Return the block of each image, without expanding any block."""
+        """Return the first detector stage's block of each image, without expanding any block."""
         graph, shards = self.plan.graph, self.plan.shards
         image_blocks = np.empty(len(detector), np.int32)
         for chunk, footprints in self.project_chunks(exposure_index, detector):
             extents, _ = footprints.group_by_extent(shards.max_order)
             first_readers = sorted({readers[0] for readers in shards.find_readers(extents, shards.max_order)})
-            blocks = [block for shard in first_readers for block in graph.inputs[shard]]
+            blocks = [block for shard in first_readers for block in graph.shard_images[shard]]
             indexes = ImageClassifier(self.plan, blocks).classify_images(footprints, exposure_index[chunk])
             image_blocks[chunk] = np.take(blocks, indexes)
         return image_blocks
@@ -146,7 +190,7 @@ class PlanExpander:
         patches = self.list_patches(shard)
         graph = self.plan.graph
         # Expanding the interior block first also caches the border blocks.
-        blocks = sorted(graph.inputs[shard], key=lambda block: len(graph.readers[block]))
+        blocks = sorted(graph.shard_images[shard], key=lambda block: len(graph.image_shards[block]))
         block_jobs = [self.expand_image_block(block) for block in blocks]
         exposure_index = np.concatenate([jobs.exposure_index for jobs in block_jobs])
         detector = np.concatenate([jobs.detector for jobs in block_jobs])
@@ -155,7 +199,7 @@ class PlanExpander:
         cell, order = self.plan.shards.get_cell(shard)
         first_patch = cell << (2 * (self.plan.patch_order - order))
         image_bits = len(rows).bit_length()
-        overlaps = self._find_overlaps(shard, exposure_index[rows], detector[rows], image_bits)
+        overlaps = self.find_overlaps(shard, exposure_index[rows], detector[rows], image_bits)
         first_keys = (np.array([patches, patches + 1]) - first_patch) << image_bits
         starts, stops = overlaps.searchsorted(first_keys.astype(overlaps.dtype))
         if (stops - starts).sum() != len(overlaps) or (starts == stops).any():
@@ -175,7 +219,7 @@ class PlanExpander:
             images=(np.cumsum(is_input, dtype=np.int32) - 1)[images],
         )
 
-    def _find_overlaps(
+    def find_overlaps(
         self, shard: int, exposure_index: IntArray, detector: IntArray, image_bits: int
     ) -> IntArray:
         """Return ascending (patch's offset in the shard, image) pairs, each packed into one integer."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -30,6 +31,15 @@ class Exposures:
 
     def __len__(self) -> int:
         return len(self.ids)
+
+    @cached_property
+    def first_rows(self) -> IntArray:
+        """For each row, the first one with the same id, which stands for the exposure in its job's key."""
+        rows = np.arange(len(self), dtype=np.int32)
+        if self.detector_codes is not None:
+            rows[1:] *= self.ids[1:] != self.ids[:-1]
+            np.maximum.accumulate(rows, out=rows)
+        return rows
 
     def restrict_sites(self, sites: Sequence[tuple[str, ...]]) -> "Exposures":
         """Return a copy in which exposure `i` is readable only at the sorted `sites[i]`."""

@@ -2,36 +2,58 @@
 
 import itertools
 from array import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Annotated
+
+import msgspec
 
 from skyledger.specs.stages import SHORTHAND_STAGES, Dimension, Stage, check_stage_table
 from skyledger.specs.stored import AddedIn, StoredMap
 
 
 class BlockGraph(StoredMap, frozen=True, dict=True):
-    """Blocks are numbered from 0. Each stage has a range of them.
+    """Blocks are numbered from 0. Each stage has a range of them, and every block has at least one job.
 
-    Block `s` below `shard_count` stands for shard `s`: it has the shard's jobs of the stage with the catalog.
-    Every block has at least one job, numbered from 0 in sky order.
+    The stage with the catalog comes first, so block `s` below `shard_count` stands for shard `s`. The first
+    detector stage follows with the *image blocks*, and then the other stages in their order. All stages of
+    one dimension divide their jobs alike, so only the geometry is stored, and the edges derive from it.
     """
 
     shard_centers: list[tuple[float, float, float]]  # Unit vectors.
     job_counts: list[int]
-    readers: list[tuple[int, ...]]  # Ascending patch blocks; empty for a patch block.
+    # Up to the last image block: the ascending shards that a block's images may overlap; empty for a shard.
+    image_shards: list[tuple[int, ...]] = msgspec.field(name="readers")
     # From `exposures.readable_at`. Both are empty if every site can read every raw image.
     site_sets: list[tuple[str, ...]] = []
     site_set_indexes: list[int] = []  # For each image block, the sites that can read its raw images.
     stages: Annotated[tuple[Stage, ...], AddedIn(5)] = SHORTHAND_STAGES  # The pipeline's `stage_table`.
+    # For each block of an exposure stage: the shard nearest to its exposures' centres, and the ascending
+    # shards that their images may overlap. Both are empty without such a stage.
+    exposure_shards: Annotated[list[int], AddedIn(5)] = []
+    exposure_overlaps: Annotated[list[tuple[int, ...]], AddedIn(5)] = []
 
     def __post_init__(self) -> None:
         """Runs on decoding too, so that `can_run` cannot raise while the ledger applies an entry."""
         check_stage_table(self.stages)
         indexes = self.site_set_indexes
-        expected_count = self.block_count - self.shard_count if self.site_sets else 0
+        expected_count = len(self.image_blocks) if self.site_sets else 0
         if len(indexes) != expected_count or not all(0 <= index < len(self.site_sets) for index in indexes):
             raise ValueError(f"site_set_indexes must have {expected_count} indexes into site_sets")
+
+    def is_consistent(self) -> bool:
+        """Whether the counts agree and all shard numbers exist, as the other methods assume."""
+        shard_sets = self.image_shards[self.shard_count :] + self.exposure_overlaps
+        return (
+            all(self.stage_blocks.values())
+            and sum(map(len, self.stage_blocks.values())) == self.block_count
+            and len(self.image_shards) == self.image_blocks.stop
+            and len(self.exposure_shards) == len(self.exposure_overlaps)
+            and min(self.job_counts) > 0
+            and all(shard_sets)
+            and not any(self.image_shards[: self.shard_count])
+            and all(0 <= s < self.shard_count for s in itertools.chain(self.exposure_shards, *shard_sets))
+        )
 
     @property
     def shard_count(self) -> int:
@@ -41,11 +63,35 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     def block_count(self) -> int:
         return len(self.job_counts)
 
+    @property
+    def phase_count(self) -> int:
+        return self.stages[-1].phase + 1
+
+    @property
+    def image_blocks(self) -> range:
+        """The blocks of the first detector stage."""
+        return range(self.shard_count, self.block_count if len(self.stages) == 2 else len(self.image_shards))
+
+    @cached_property
+    def stages_by_name(self) -> dict[str, Stage]:
+        return {stage.name: stage for stage in self.stages}
+
     @cached_property
     def stage_blocks(self) -> dict[str, range]:
         """By stage name, in the order of `stages`."""
-        shards, others = range(self.shard_count), range(self.shard_count, self.block_count)
-        return {stage.name: shards if stage.has_catalog else others for stage in self.stages}
+        counts = {
+            Dimension.DETECTOR: len(self.image_blocks),
+            Dimension.EXPOSURE: len(self.exposure_shards),
+            Dimension.SURVEY: 1,
+        }
+        blocks, start = {}, self.shard_count
+        for stage in self.stages:
+            if stage.has_catalog:
+                blocks[stage.name] = range(self.shard_count)
+            else:
+                blocks[stage.name] = range(start, start + counts.get(stage.dimension, self.shard_count))
+                start = blocks[stage.name].stop
+        return blocks
 
     @cached_property
     def stage_job_counts(self) -> dict[str, int]:
@@ -60,19 +106,50 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
         return [stage for stage in stages for _ in self.stage_blocks[stage.name]]
 
     @cached_property
+    def readers(self) -> list[tuple[int, ...]]:
+        """The ascending blocks of the same phase that read each block."""
+        if len(self.stages) == 2:
+            return self.image_shards
+        return list(map(tuple, _transpose_edges(self.inputs, self.block_count)))
+
+    @cached_property
     def inputs(self) -> list[list[int]]:
-        """The ascending image blocks that each block reads; empty for an image block."""
-        inputs: list[list[int]] = [[] for _ in self.job_counts]
-        for block, readers in enumerate(self.readers):
-            for reader in readers:
-                inputs[reader].append(block)
-        return inputs
+        """The ascending blocks of the same phase that each block reads."""
+        return self.shard_images if len(self.stages) == 2 else self._list_edges(is_local=True)
+
+    @cached_property
+    def barrier_inputs(self) -> list[list[int]]:
+        """The ascending blocks of earlier phases that each block reads or repeats."""
+        return self._list_edges(is_local=False)
+
+    @cached_property
+    def barrier_readers(self) -> list[list[int]]:
+        return _transpose_edges(self.barrier_inputs, self.block_count)
+
+    @cached_property
+    def all_inputs(self) -> list[list[int]]:
+        """The ascending union of `inputs` and `barrier_inputs`."""
+        if self.phase_count == 1:
+            return self.inputs
+        pairs = zip(self.inputs, self.barrier_inputs, strict=True)
+        return [
+            sorted(local + barrier) if local and barrier else local or barrier for local, barrier in pairs
+        ]
+
+    @cached_property
+    def shard_images(self) -> list[list[int]]:
+        """Indexed like `image_shards`: the ascending image blocks that may overlap each shard."""
+        return _transpose_edges(self.image_shards, self.image_blocks.stop)
+
+    @cached_property
+    def _shard_exposures(self) -> list[list[int]]:
+        return _transpose_edges(self.exposure_overlaps, self.shard_count)
 
     @cached_property
     def reader_arrays(self) -> "tuple[array[int], array[int]]":
-        """The concatenated readers of all image blocks, and the index at which each block's begin."""
-        offsets = itertools.accumulate(map(len, self.readers[self.shard_count : -1]), initial=0)
-        return array("q", itertools.chain.from_iterable(self.readers)), array("q", offsets)
+        """The concatenated shards of all image blocks, and the index at which each block's begin."""
+        offsets = itertools.accumulate(map(len, self.image_shards[self.shard_count : -1]), initial=0)
+        return array("q", itertools.chain.from_iterable(self.image_shards)), array("q", offsets)
 
     @cached_property
     def patch_job_count(self) -> int:
@@ -86,9 +163,19 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
         """Count the jobs of those `blocks` whose stage has `dimension`."""
         return sum(self.job_counts[block] for block in blocks if self.get_dimension(block) is dimension)
 
-    def list_common_inputs(self, readers: tuple[int, ...]) -> list[int]:
-        """Return the ascending image blocks that all of `readers` read."""
-        return [block for block in self.inputs[readers[0]] if set(readers).issubset(self.readers[block])]
+    def list_common_inputs(self, shards: tuple[int, ...]) -> list[int]:
+        """Return the ascending image blocks that may overlap all of `shards`."""
+        blocks = self.shard_images[shards[0]]
+        return [block for block in blocks if set(shards).issubset(self.image_shards[block])]
+
+    def list_source_blocks(self, block: int, source: str) -> list[int]:
+        """Return the ascending blocks of the stage `source` that `block` reads, if its stage reads that one.
+
+        The edges come from bounding shapes, so no job may read some of these blocks.
+        """
+        source_blocks = self.stage_blocks[source]
+        offsets = self._list_source_offsets(block, self.stages_by_name[source].dimension)
+        return list(source_blocks) if offsets is None else [source_blocks.start + item for item in offsets]
 
     def is_shard(self, block: int) -> bool:
         return block < len(self.shard_centers)
@@ -102,11 +189,76 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     def get_dimension(self, block: int) -> Dimension:
         return self._block_stages[block].dimension
 
+    def get_phase(self, block: int) -> int:
+        return self._block_stages[block].phase
+
+    def get_offset(self, block: int) -> int:
+        """Return the block's index in its stage. That of a patch or patch-band block is its shard."""
+        return block - self.stage_blocks[self._block_stages[block].name].start
+
+    def get_parallel_block(self, block: int, stage_name: str) -> int:
+        """Return the block with the same jobs, or the same shard, in another stage."""
+        return self.stage_blocks[stage_name][self.get_offset(block)]
+
+    def get_image_block(self, detector_block: int) -> int:
+        """Return the first detector stage's block with the same images."""
+        return self.shard_count + self.get_offset(detector_block)
+
+    def get_shards(self, block: int) -> tuple[int, ...]:
+        """Return the block's position on the sky, as ascending shards. A survey block has none."""
+        dimension, offset = self.get_dimension(block), self.get_offset(block)
+        if dimension is Dimension.DETECTOR:
+            return self.image_shards[self.shard_count + offset]
+        if dimension is Dimension.EXPOSURE:
+            return (self.exposure_shards[offset],)
+        return (offset,) if dimension.has_patch else ()
+
     def can_run(self, block: int, site: str) -> bool:
-        """False if `block` is an image block whose raw images `site` cannot read."""
+        """False if `block` is a detector block whose raw images `site` cannot read."""
         if not self.site_sets or self.get_dimension(block) is not Dimension.DETECTOR:
             return True
         return site in self.site_sets[self.get_site_set_index(block)]
 
-    def get_site_set_index(self, image_block: int) -> int:
-        return self.site_set_indexes[image_block - self.shard_count] if self.site_sets else 0
+    def get_site_set_index(self, detector_block: int) -> int:
+        return self.site_set_indexes[self.get_offset(detector_block)] if self.site_sets else 0
+
+    def _list_edges(self, *, is_local: bool) -> list[list[int]]:
+        edges: list[list[int]] = [[] for _ in self.job_counts]
+        for stage in self.stages:
+            sources = [
+                name
+                for name in filter(None, (*stage.sources, stage.repeats))
+                if (self.stages_by_name[name].phase == stage.phase) == is_local
+            ]
+            for source in sorted(set(sources), key=lambda name: self.stage_blocks[name].start):
+                for block in self.stage_blocks[stage.name]:
+                    edges[block] += self.list_source_blocks(block, source)
+        return edges
+
+    def _list_source_offsets(self, block: int, source: Dimension) -> Sequence[int] | None:
+        """Return the ascending indexes in a stage of the dimension `source`, or None for all its blocks."""
+        reader, offset = self.get_dimension(block), self.get_offset(block)
+        if Dimension.SURVEY in (reader, source):
+            return None
+        if reader is source or (reader.has_patch and source.has_patch):
+            return (offset,)
+        shards = self.exposure_overlaps[offset] if reader is Dimension.EXPOSURE else self.get_shards(block)
+        if source.has_patch:
+            return shards
+        # An exposure block has an image of an image block only if it may overlap all of that block's shards.
+        if source is Dimension.EXPOSURE:
+            first, *others = (self._shard_exposures[shard] for shard in shards)
+            return sorted(set(first).intersection(*others))
+        blocks = {item for shard in shards for item in self.shard_images[shard]}
+        if reader is Dimension.EXPOSURE:
+            is_covered = set(shards).issuperset
+            blocks = {item for item in blocks if is_covered(self.image_shards[item])}
+        return [item - self.shard_count for item in sorted(blocks)]
+
+
+def _transpose_edges(edges: Sequence[Sequence[int]], target_count: int) -> list[list[int]]:
+    transposed: list[list[int]] = [[] for _ in range(target_count)]
+    for source, targets in enumerate(edges):
+        for target in targets:
+            transposed[target].append(source)
+    return transposed

@@ -24,6 +24,12 @@ PATCH_JOBS = Limit(12 * 4**11, "patch jobs", "lower sky.patch_order")  # The who
 EXPOSURE_OVERLAPS = Limit(50_000_000, "patches around the detectors of one exposure", "lower sky.patch_order")
 SHARDS = Limit(100_000, "shards", f"{_COARSER_SHARDS}, or raise sky.shard_jobs")
 SHARD_INPUTS = Limit(100_000_000, "patch inputs in one shard", "lower sky.shard_jobs or sky.patch_order")
+BLOCK_INPUTS = Limit(
+    100_000_000,
+    "inputs of one exposure or survey block",
+    "read a stage with fewer jobs, or split [exposures]",
+)
+PATCH_BANDS = Limit(62, "bands for a patch_band stage", "check columns.band in [exposures]")
 # A block's packs share a directory, a job can add two, and a default ext4 directory is full at 3.6M.
 BLOCK_JOBS = Limit(1_000_000, "jobs in one block", "lower sky.shard_jobs, or raise sky.shard_order")
 EXTENTS = Limit(4_000_000, "distinct image extents", _COARSER_SHARDS)

@@ -41,6 +41,10 @@ _HEADER = struct.Struct("<8sH2xI")  # Magic, version and exposure count.
 _POINTING_BYTES = 12
 
 
+def _create_empty_column() -> IntArray:
+    return np.empty(0, np.int64)
+
+
 @dataclass(frozen=True, eq=False)
 class Plan:
     graph: BlockGraph
@@ -54,6 +58,10 @@ class Plan:
     catalog_margin_arcsec: float = DEFAULT_CATALOG_MARGIN_ARCSEC
     catalog_partition_mib: float = DEFAULT_CATALOG_PARTITION_MIB
     key_columns: dict[str, str] = field(default_factory=dict)  # Only `CampaignSpec` stores them.
+    # With a patch-band stage: for each of `patches`, bit `c` is set if it has an input of band code `c`.
+    patch_bands: IntArray = field(default_factory=_create_empty_column)
+    # With an exposure stage: for each row of `exposures`, the index of its block in such a stage.
+    exposure_blocks: IntArray = field(default_factory=_create_empty_column)
 
     @property
     def exposure_count(self) -> int:
@@ -92,6 +100,8 @@ class _StoredPlan(StoredArray):
     catalog_partition_mib: Annotated[float, AddedIn(3)] = DEFAULT_CATALOG_PARTITION_MIB
     input_margin: Annotated[float, AddedIn(3)] = 0.0
     has_rounded_margin: Annotated[bool, AddedIn(4)] = False
+    patch_bands: Annotated[CompressedIntegers | None, AddedIn(5)] = None
+    exposure_blocks: Annotated[CompressedIntegers | None, AddedIn(5)] = None
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -124,6 +134,8 @@ def encode_plan(plan: Plan) -> bytes:
         catalog_partition_mib=plan.catalog_partition_mib,
         input_margin=plan.camera.margin,
         has_rounded_margin=plan.camera.has_rounded_margin,
+        patch_bands=compress_integers(plan.patch_bands) if len(plan.patch_bands) else None,
+        exposure_blocks=compress_integers(plan.exposure_blocks) if len(plan.exposure_blocks) else None,
     )
     header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
     pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
@@ -184,6 +196,8 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
         patches=decompress_integers(stored.patches),
         catalog_margin_arcsec=stored.catalog_margin_arcsec,
         catalog_partition_mib=stored.catalog_partition_mib,
+        patch_bands=_restore_optional_column(stored.patch_bands),
+        exposure_blocks=_restore_optional_column(stored.exposure_blocks),
         rows=ExposureRows(
             stored.row_names,
             stored.rows_per_exposure,
@@ -191,6 +205,10 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
             np.frombuffer(stored.row_data, np.uint8),
         ),
     )
+
+
+def _restore_optional_column(column: CompressedIntegers | None) -> IntArray:
+    return _create_empty_column() if column is None else decompress_integers(column)
 
 
 def _restore_ids(stored: _StoredPlan) -> NDArray[Any]:

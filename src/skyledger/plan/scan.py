@@ -61,6 +61,27 @@ def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_o
     return result._replace(patches=result.patches.astype(np.int64))
 
 
+def scan_bands(
+    exposures: Exposures, camera: Camera, patch_order: int, extent_order: int
+) -> tuple[ScanResult, IntArray]:
+    """Also return `Plan.patch_bands`."""
+    limits.PATCH_BANDS.check_count(len(exposures.band_names))
+    results = {
+        code: scan_images(
+            exposures.select_rows(np.flatnonzero(exposures.band_codes == code)),
+            camera,
+            patch_order,
+            extent_order,
+        )
+        for code in sort_unique(exposures.band_codes).tolist()
+    }
+    merged = _merge_results(results.values())
+    masks = np.zeros(len(merged.patches), np.int64)
+    for code, result in results.items():
+        masks[merged.patches.searchsorted(result.patches)] |= 1 << code
+    return merged, masks
+
+
 def estimate_patches_per_image(camera: Camera, patch_order: int) -> float:
     """Return the number of patches under a square that encloses the largest detector at any rotation."""
     return (2 * camera.detector_radius / compute_cell_side(patch_order) + 1) ** 2

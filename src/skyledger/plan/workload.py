@@ -46,15 +46,17 @@ def predict_workload(
     """Return the workload by site, and the traffic by "source>target"."""
     owners = assign_blocks(graph, shares)
     sites = {site: _count_jobs(graph, owners, shares, site) for site in shares}
-    image_bytes = _sum_sizes(sizes.image, pipeline.patch.inputs)
+    image_bytes = _sum_sizes(sizes.get("image", {}), pipeline.patch.inputs)
     for block, (owner, readers) in enumerate(zip(owners, graph.readers, strict=True)):
         sites[owner].manifest_bytes += estimate_manifest_bytes(graph, pipeline, block)
         if len(readers) > 1 and all(owners[reader] == owner for reader in readers):
             sites[owner].border_bytes += graph.job_counts[block] * image_bytes
     for site in sites.values():
-        site.output_bytes = site.image_job_count * _sum_sizes(sizes.image, pipeline.image.outputs)
-        site.output_bytes += site.patch_job_count * _sum_sizes(sizes.patch, pipeline.patch.outputs)
-        site.published_bytes = site.patch_job_count * _sum_sizes(sizes.patch, pipeline.patch.publish)
+        site.output_bytes = site.image_job_count * _sum_sizes(sizes.get("image", {}), pipeline.image.outputs)
+        site.output_bytes += site.patch_job_count * _sum_sizes(sizes.get("patch", {}), pipeline.patch.outputs)
+        site.published_bytes = site.patch_job_count * _sum_sizes(
+            sizes.get("patch", {}), pipeline.patch.publish
+        )
     links, image_counts = {}, _count_link_images(graph, owners)
     for source, target in itertools.permutations(sorted(shares), 2):
         input_bytes = (image_count := image_counts[source, target]) * image_bytes

@@ -18,11 +18,9 @@ def validate_submission(request: SubmitRequest) -> None:
     spec, graph = request.spec, request.spec.graph
     is_consistent = (
         spec.plan.campaign == spec.name
-        and 0 < graph.shard_count < graph.block_count == len(graph.readers) == len(request.owners)
+        and graph.block_count == len(request.owners)
         and graph.stages == spec.pipeline.stage_table
-        and min(graph.job_counts) > 0
-        and all(bool(readers) != graph.is_shard(block) for block, readers in enumerate(graph.readers))
-        and all(0 <= reader < graph.shard_count for readers in graph.readers for reader in readers)
+        and graph.is_consistent()
     )
     if not is_consistent:
         raise RpcError(ErrorCode.INVALID, f"the block graph of campaign {spec.name!r} is inconsistent")

@@ -4,10 +4,12 @@ Decoding runs these checks, so they can never become stricter. A new check belon
 """
 
 import re
+from collections.abc import Mapping
 from pathlib import PurePosixPath
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from skyledger.specs.stages import SHORTHAND_STAGES, Stage, check_stage_table
 from skyledger.specs.stored import AddedIn, StoredMap
@@ -15,6 +17,8 @@ from skyledger.specs.stored import AddedIn, StoredMap
 AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
 
 SYNTHETIC_MODULE = "skyledger.pipeline.synthetic"
+GATHERING_MODULE = "skyledger.pipeline.gathering"
+UNLOCATED_SUFFIX = "_unlocated"  # Ends the name of the output that has a table's rows without a position.
 LOG_OUTPUT = "log"  # A command's output of this name is its stdout and stderr.
 REFERENCE_COLUMN = "catalog_row"  # In one of `tables`, the index of a row of the same job's catalog.
 CONTAINER_DIGEST = re.compile(r"(.*@)?sha\d+:[0-9a-f]+")
@@ -47,8 +51,8 @@ class StageSpec(StoredMap, frozen=True):
     outputs: Annotated[tuple[str, ...], Meta(min_length=1, max_length=64)]
     function: str | None = None
     batch_function: str | None = None
-    inputs: tuple[str, ...] = ()  # Patch stage only.
-    publish: tuple[str, ...] = ()  # Patch stage only.
+    inputs: tuple[str, ...] = ()  # Each is "STAGE.OUTPUT". The shorthand omits the stage.
+    publish: tuple[str, ...] = ()
     command: Annotated[tuple[str, ...], Meta(min_length=1, max_length=1024)] | None = None
     timeout_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None
     max_file_bytes: Annotated[int, Meta(ge=1, le=1 << 60)] = 16 << 30  # For a child process's writes.
@@ -92,8 +96,18 @@ class StageSpec(StoredMap, frozen=True):
         return self.module_name == SYNTHETIC_MODULE
 
     @property
+    def is_gathering(self) -> bool:
+        return self.module_name == GATHERING_MODULE
+
+    @property
     def is_observable(self) -> bool:
-        return self.observe and not (self.in_worker or self.is_synthetic)
+        return self.observe and not (self.in_worker or self.is_synthetic or self.is_gathering)
+
+    @property
+    def returned_outputs(self) -> tuple[str, ...]:
+        """The outputs that the stage's code produces. The worker derives the others from them."""
+        derived = {name + UNLOCATED_SUFFIX for name in (*self.tables, "catalog")}.intersection(self.tables)
+        return tuple(name for name in self.outputs if name not in derived)
 
     @property
     def is_batch(self) -> bool:
@@ -118,7 +132,7 @@ class StageSpec(StoredMap, frozen=True):
             if len(set(names)) != len(names):
                 raise ValueError(f"{key} = {list(names)} contains a duplicate")
             for name in names:
-                if not _OUTPUT_NAME.fullmatch(name):
+                if not all(map(_OUTPUT_NAME.fullmatch, name.split(".", key == "inputs"))):
                     raise ValueError(
                         f"{key}: {name!r} must be a letter and at most 63 letters, digits or '_'"
                     )
@@ -166,12 +180,18 @@ class StageSpec(StoredMap, frozen=True):
                 raise ValueError(f"file_names gives two of {list(names)} the same file name")
 
 
+class StageInput(NamedTuple):
+    name: str  # Its key in `job.inputs`.
+    stage: str
+    output: str
+
+
 class PipelineSpec(StoredMap, frozen=True):
     """`[pipeline.synthetic]` resolves to one of these like any other."""
 
     version: str
-    image: StageSpec
-    patch: StageSpec
+    image: StageSpec  # The first stage. Read every stage through `stages`.
+    patch: StageSpec  # The stage with the catalog.
     parameters: dict[str, Any] = {}
     files: tuple[str, ...] = ()  # More files or directories that `code_digest` covers.
     code_digest: str = ""  # SHA-256 in hexadecimal, from `pipeline.versions.pin_pipeline`.
@@ -180,11 +200,15 @@ class PipelineSpec(StoredMap, frozen=True):
     imported_modules: Annotated[tuple[str, ...], AddedIn(2)] = ()  # More modules that `code_digest` covers.
     # The encoded `software.records.Record` of the pipeline's own files, as the submitter had them.
     submitted_files: Annotated[bytes, AddedIn(5)] = b""
-    # Names the two stages above. Read them through `stages`.
     stage_table: Annotated[tuple[Stage, ...], AddedIn(5)] = SHORTHAND_STAGES
+    other_stages: Annotated[dict[str, StageSpec], AddedIn(5)] = {}  # By name.
 
     def __post_init__(self) -> None:
         check_stage_table(self.stage_table)
+        if self.other_stages.keys() != {
+            stage.name for stage in self.stage_table[1:] if not stage.has_catalog
+        }:
+            raise ValueError("stages must be those of stage_table")
         for path in map(PurePosixPath, self.list_files()):
             if path.is_absolute() or ".." in path.parts:
                 raise ValueError(f"files: {str(path)!r} must be a relative path without '..'")
@@ -197,21 +221,54 @@ class PipelineSpec(StoredMap, frozen=True):
     @property
     def stages(self) -> dict[str, StageSpec]:
         """By name, in the order of `stage_table`."""
-        first, second = self.stage_table
-        return {first.name: self.image, second.name: self.patch}
+        return {
+            stage.name: self.patch if stage.has_catalog else self.other_stages.get(stage.name, self.image)
+            for stage in self.stage_table
+        }
+
+    @property
+    def is_shorthand(self) -> bool:
+        """Whether it has the two stages of `[pipeline.image]` and `[pipeline.patch]`, under any names."""
+        return not self.other_stages and not any("." in name for name in self.patch.inputs)
 
     @property
     def catalog_stage(self) -> StageSpec:
-        """The stage whose `publish` and `tables` make up a release."""
-        return next(self.stages[stage.name] for stage in self.stage_table if stage.has_catalog)
+        """The stage with the release's main catalog."""
+        return self.patch
+
+    def replace_stages(self, stages: Mapping[str, StageSpec]) -> "PipelineSpec":
+        """Return a copy with other specs for the named stages."""
+        return replace(self, **arrange_stage_fields(self.stage_table, {**self.stages, **stages}))
+
+    def format_stage_key(self, name: str) -> str:
+        """Return the stage's table in a campaign file."""
+        return f"pipeline.{name}" if self.is_shorthand else f"pipeline.stages.{name}"
 
     def get_stage(self, name: str) -> Stage:
         return next(stage for stage in self.stage_table if stage.name == name)
 
     def list_read_outputs(self, source: Stage) -> list[str]:
         """Return the outputs of `source` that a later stage reads."""
-        readers = (self.stages[stage.name] for stage in self.stage_table if source.name in stage.sources)
-        return list(dict.fromkeys(name for reader in readers for name in reader.inputs))
+        readers = (stage.name for stage in self.stage_table if source.name in stage.sources)
+        return list(
+            dict.fromkeys(name for reader in readers for name in self.get_inputs(reader)[source.name])
+        )
+
+    def list_inputs(self, stage_name: str) -> list[StageInput]:
+        """Return the stage's inputs in the order of its `inputs` key."""
+        sources = self.get_stage(stage_name).sources
+        return [
+            StageInput(name, *name.split(".")) if "." in name else StageInput(name, sources[0], name)
+            for name in (self.stages[stage_name].inputs if sources else ())
+        ]
+
+    def get_inputs(self, stage_name: str) -> dict[str, tuple[str, ...]]:
+        """Return the outputs that the stage reads of each source, in the order of its `sources`."""
+        inputs = self.list_inputs(stage_name)
+        return {
+            source: tuple(item.output for item in inputs if item.stage == source)
+            for source in self.get_stage(stage_name).sources
+        }
 
     def list_files(self) -> list[str]:
         return [*self.files, *(path for stage in self.stages.values() for path in stage.files)]
@@ -225,4 +282,15 @@ class PipelineSpec(StoredMap, frozen=True):
 
     def list_permissions(self) -> tuple[AllowedPipeline, ...]:
         """Return the entries that a site's `allowed_pipelines` needs for this pipeline."""
-        return tuple(dict.fromkeys(stage.command or stage.module_name for stage in self.stages.values()))
+        stages = (stage for stage in self.stages.values() if not stage.is_gathering)
+        return tuple(dict.fromkeys(stage.command or stage.module_name for stage in stages))
+
+
+def arrange_stage_fields(table: tuple[Stage, ...], stages: Mapping[str, StageSpec]) -> dict[str, Any]:
+    """Return the fields of a `PipelineSpec` that hold `stages`."""
+    return {
+        "image": stages[table[0].name],
+        "patch": next(stages[stage.name] for stage in table if stage.has_catalog),
+        "stage_table": table,
+        "other_stages": {stage.name: stages[stage.name] for stage in table[1:] if not stage.has_catalog},
+    }

@@ -28,6 +28,7 @@ _IGNORED_FIELDS = frozenset(
         "image",
         "patch",
         "stage_table",
+        "other_stages",
         *_LIMIT_FIELDS,
         *_DIGEST_FIELDS,
     )

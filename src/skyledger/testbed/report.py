@@ -132,7 +132,8 @@ def compute_ideal_seconds(scenario: Scenario, image_job_count: int, patch_job_co
     synthetic = scenario.campaign.pipeline.synthetic
     if synthetic is None:
         return None
-    return synthetic.compute_slot_seconds(image_job_count, patch_job_count) / scenario.slot_count
+    job_counts = {"image": image_job_count, "patch": patch_job_count}
+    return synthetic.compute_slot_seconds(job_counts) / scenario.slot_count
 
 
 def _sum_transfer_bytes(sites: list[SiteStatus]) -> dict[str, int]:
