@@ -177,11 +177,12 @@ class RegistryHost(Host):
         self.node: RegistryNode | None = None
         self.entry_slowdown = 1.0  # The factor on the CPU time of each registry entry.
         self._monitor = monitor
-        initialize_registry(self.disk)
+        initialize_registry(self.disk, has_ledger=self.site in fabric.cluster.voting_sites)
 
     @property
     def is_voter(self) -> bool:
-        return self.node is not None and self.node.registry_group.is_voter and self.node.ledger_group.is_voter
+        groups = (self.node.registry_group, self.node.ledger_group) if self.node else ()
+        return bool(groups) and all(group.is_voter for group in groups if group)
 
     def kill(self, *, reboot: bool = False) -> None:
         super().kill(reboot=reboot)

@@ -23,7 +23,7 @@ from tests.simulation import pipeline
 from tests.simulation.mount import LOOKUP_CACHE_S
 
 SITES = LYRA, WESTHAVEN, NORTHMOOR = ("lyra", "westhaven", "northmoor")
-FURTHER_SITES = ("eastgate", "southfield")
+FURTHER_SITES = ("eastgate", "southfield", *(f"center{letter}" for letter in "abcdefghijk"))
 ONLY_LYRA = (1, 0, 0)  # A value of `Settings.shares`.
 SKY = SkyConfig(patch_order=6, shard_order=5, shard_jobs=1000)
 SMALL_EXPOSURE_COUNT = 24
@@ -130,7 +130,8 @@ class Settings:
                     storage=f"file:///{site}" if site in self.storage_sites else None,
                 )
                 for site in self.sites
-            }
+            },
+            ledger_sites=(LYRA,) if len(self.sites) == 2 else None,
         )
 
     def build_campaign_config(self, name: str) -> CampaignConfig:

@@ -48,7 +48,7 @@ def test_benchmark_scenario_is_valid(path):
         ("[testbed]; timeout_s = nan", "testbed.timeout_s"),
         ("[testbed]; workers = { vega = 1 }", "testbed.workers: 'vega'"),
         ("[testbed]; workers = { lyra = 0, westhaven = 0, northmoor = 0 }", "testbed.workers must"),
-        ("[shares]; lyra = 1", "shares must name 3 sites"),
+        ("[shares]; " + "; ".join(f"site{n} = 1" for n in range(17)), "shares must name 1 to 16 sites"),
         ('[[faults]]; at_s = 1; action = "kill_site"; site = "vega"', "faults[0].site: 'vega'"),
     ],
 )

@@ -52,7 +52,7 @@ def run_scenario_file(
     dashboard: DashboardOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Start three sites on this machine, run a scenario with its faults, and export the release."""
+    """Start the sites on this machine, run a scenario with its faults, and export the release."""
     try:
         scenario = load_scenario(scenario_path)
         _check_pipeline(scenario)

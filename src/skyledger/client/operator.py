@@ -34,7 +34,7 @@ from skyledger.protocol.files import FileRef, describe_document
 from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
-from skyledger.protocol.records import CampaignSpec
+from skyledger.protocol.records import REQUIRED_SITE_COUNT, CampaignSpec
 from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import get_time
@@ -229,6 +229,7 @@ class OperatorClient:
             reuse,
             plan.key_columns,
             build_succession_keys(config),
+            required_site_count=min(REQUIRED_SITE_COUNT, len(self.cluster.sites)),
         )
         return operator.SubmitRequest(spec, owners, succession, ancestry.campaign_count), contents
 

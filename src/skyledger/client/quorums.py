@@ -8,7 +8,7 @@ from skyledger.protocol.problems import Problem, ProblemKind
 
 def find_divergence_problems(statuses: Iterable[NodeStatus | None]) -> Iterator[Problem]:
     """A diverged node exits (R12.9), so only its peers can report it."""
-    views = [view for status in statuses if status for view in (status.registry, status.ledger)]
+    views = [view for status in statuses if status for view in status.get_groups().values()]
     # One problem per node, because each site may know other nodes, and only equal problems are merged.
     for node in sorted({node for view in views for node in view.diverged_nodes}):
         yield Problem(
@@ -28,7 +28,7 @@ def find_quorum_problems(site: str, replies: Mapping[str, NodeStatus | None]) ->
             yield Problem(ProblemKind.DISK, f"at {node}, {status.disk_failure}", remedy)
     groups = {
         f"{site}'s registry": [status.registry for status in statuses.values()],
-        "the ledger": [status.ledger for status in statuses.values()],
+        "the ledger": [status.ledger for status in statuses.values() if status.ledger],
     }
     for name, views in groups.items():
         if nodes := sorted({node for view in views for node in view.awaited_nodes}):

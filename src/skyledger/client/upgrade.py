@@ -13,7 +13,7 @@ UPGRADE_TIMEOUT_S = 30.0
 async def commit_cluster_version(network: Network, cluster: ClusterConfig) -> int:
     """Return the cluster's version. Safe to repeat."""
     version = get_max_cluster_version()
-    ledger = LeaderClient(network, cluster.list_registry_nodes(cluster.list_sites(network.identity.site)))
+    ledger = LeaderClient(network, cluster.list_ledger_nodes(network.identity.site))
     try:
         result = await ledger.call(
             UPGRADE_CLUSTER, version, timeout_s=UPGRADE_TIMEOUT_S, call_timeout_s=UPGRADE_TIMEOUT_S

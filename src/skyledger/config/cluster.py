@@ -2,6 +2,7 @@
 
 import enum
 import hashlib
+import itertools
 from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
@@ -16,7 +17,8 @@ from skyledger.config.storage import parse_storage_url
 from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.system.errors import InputError
 
-SITE_COUNT = 3
+MAX_SITE_COUNT = 16
+LEDGER_SITE_COUNT = 3  # Or 1. Four voters would tolerate no more losses than three (R25).
 REGISTRY_NODE_COUNTS = (3, 5)
 MIN_PACK_COPIES = 2
 LOCAL_HOST_ALIASES = frozenset({"localhost", "127.0.0.1", "::1"})
@@ -100,6 +102,13 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     sites: dict[str, SiteConfig]
     proxies: tuple[ProxyConfig, ...] = ()
     incarnations: dict[str, Incarnation] = {}  # By node name. `cluster replace-node` raises them (R12.6).
+    ledger_sites: tuple[str, ...] | None = None  # Default: the first three. See `voting_sites`.
+
+    @cached_property
+    def voting_sites(self) -> tuple[str, ...]:
+        """R25: the sites whose registry nodes are the ledger's Raft group. The others follow it by RPC."""
+        names = list(self.sites)[:LEDGER_SITE_COUNT] if self.ledger_sites is None else self.ledger_sites
+        return tuple(site for site in self.sites if site in names)
 
     @cached_property
     def nodes(self) -> dict[str, Node]:
@@ -129,6 +138,17 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
 
     def list_registry_nodes(self, sites: Iterable[str]) -> list[str]:
         return [node for site in sites for node in self.list_nodes(site, Role.REGISTRY)]
+
+    def list_ledger_nodes(self, site: str) -> list[str]:
+        """Return the ledger's members in the order in which `site` should try them."""
+        if site in self.voting_sites:
+            return self.list_registry_nodes(dict.fromkeys([site, *self.voting_sites]))
+        return self.interleave_nodes(self.voting_sites, Role.REGISTRY)
+
+    def interleave_nodes(self, sites: Iterable[str], role: Role) -> list[str]:
+        """Alternate between `sites`, so that a caller who tries the nodes in turn soon leaves a dark one."""
+        rows = itertools.zip_longest(*(self.list_nodes(site, role) for site in sites))
+        return [node for row in rows for node in row if node]
 
     def list_sites(self, first_site: str) -> list[str]:
         return list(dict.fromkeys([first_site, *self.sites]))
@@ -162,7 +182,9 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
 
     def compute_digest(self) -> str:
         """Cover what all copies of the file must agree on. The other keys are each site's own settings."""
-        shared = [self.nodes, {site: self.get_pack_copies(site) for site in self.sites}]
+        shared: list[object] = [self.nodes, {site: self.get_pack_copies(site) for site in self.sites}]
+        if len(self.voting_sites) < len(self.sites):
+            shared.append(sorted(self.voting_sites))
         return hashlib.sha256(msgspec.json.encode(shared, order="sorted")).hexdigest()
 
     def find_proxy(self, site: str, peer_site: str) -> ProxyConfig | None:
@@ -179,6 +201,7 @@ def load_cluster(path: str | Path) -> ClusterConfig:
         sites = {site: _expand_site(f"sites.{site}", config) for site, config in cluster.sites.items()}
         cluster = msgspec.structs.replace(cluster, sites=sites)
         _validate_sites(cluster)
+        _validate_ledger_sites(cluster)
         _validate_node_addresses(cluster)
         _validate_proxies(cluster)
         if unknown_names := cluster.incarnations.keys() - cluster.nodes.keys():
@@ -218,9 +241,9 @@ def _expand_site(key: str, config: SiteConfig) -> SiteConfig:
 
 
 def _validate_sites(cluster: ClusterConfig) -> None:
-    if len(cluster.sites) != SITE_COUNT:
-        raise ValueError(f"sites: expected {SITE_COUNT} sites, got {len(cluster.sites)}")
-    if len({site.lower() for site in cluster.sites}) != SITE_COUNT:  # Certificates hold them as DNS names.
+    if not 1 <= (site_count := len(cluster.sites)) <= MAX_SITE_COUNT:
+        raise ValueError(f"sites: expected 1 to {MAX_SITE_COUNT} sites, got {site_count}")
+    if len({site.lower() for site in cluster.sites}) != site_count:  # Certificates hold them as DNS names.
         raise ValueError(f"sites: names must differ in more than letter case, got {', '.join(cluster.sites)}")
     for site, config in cluster.sites.items():
         key, store_count = f"sites.{site}", len(config.stores)
@@ -240,6 +263,25 @@ def _validate_sites(cluster: ClusterConfig) -> None:
                 f"{key}.pack_copies: expected {MIN_PACK_COPIES} to {store_count} (the number of stores), "
                 f"got {config.pack_copies}"
             )
+
+
+def _validate_ledger_sites(cluster: ClusterConfig) -> None:
+    if cluster.ledger_sites is None:
+        if len(cluster.sites) == 2:
+            raise ValueError(
+                "sites: with two sites, the ledger cannot survive the loss of either. Add a third site, "
+                f'whose share may be 0, or depend on one: ledger_sites = ["{next(iter(cluster.sites))}"]'
+            )
+        return
+    for site in cluster.ledger_sites:
+        if site not in cluster.sites:
+            raise ValueError(f"ledger_sites: unknown site {site!r}")
+    count = len(cluster.ledger_sites)
+    if count not in (1, LEDGER_SITE_COUNT) or count != len(cluster.voting_sites):
+        raise ValueError(
+            f"ledger_sites: expected 1 or {LEDGER_SITE_COUNT} different sites, "
+            f"got {list(cluster.ledger_sites)}"
+        )
 
 
 def _validate_node_addresses(cluster: ClusterConfig) -> None:

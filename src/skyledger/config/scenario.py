@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta
 
 from skyledger.config.campaign import SCENARIO_KEYS, CampaignConfig, load_campaign
-from skyledger.config.cluster import MIN_PACK_COPIES, SITE_COUNT, Role
+from skyledger.config.cluster import MAX_SITE_COUNT, MIN_PACK_COPIES, Role
 from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
 from skyledger.config.storage import parse_storage_url
@@ -158,8 +158,8 @@ class Scenario(Section, frozen=True):
     faults: tuple[Fault, ...] = ()
 
     def __post_init__(self) -> None:
-        if len(self.sites) != SITE_COUNT:
-            raise ValueError(f"shares must name {SITE_COUNT} sites, not {len(self.sites)}; a share may be 0")
+        if not 1 <= len(self.sites) <= MAX_SITE_COUNT:
+            raise ValueError(f"shares must name 1 to {MAX_SITE_COUNT} sites, not {len(self.sites)}")
         for site in self.testbed.workers:
             self._check_site("testbed.workers", site)
             if self.testbed.count_processes(site, Role.WORKER) > MAX_WORKER_PROCESSES:

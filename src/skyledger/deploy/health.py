@@ -56,6 +56,8 @@ async def check_members(cluster: ClusterConfig, network: Network, names: Sequenc
 
 def _find_registry_problems(name: str, status: NodeStatus) -> Iterator[Finding]:
     for group, view in (("its site's registry", status.registry), ("the ledger", status.ledger)):
+        if view is None:
+            continue
         for peer in view.diverged_nodes:
             yield peer, "its log has diverged from the running nodes' log; see 'Backups' in the runbook"
         if view.awaited_nodes:

@@ -92,5 +92,7 @@ def _has_stamp(directory: Path) -> bool:
 
 def derive_cluster_id(cluster: ClusterConfig, cluster_path: Path) -> str:
     """The CAs' public keys are the only random data that all stopped machines have in common."""
-    paths = (get_certificate_path(cluster_path.parent, site, AUTHORITY) for site in sorted(cluster.sites))
+    paths = (
+        get_certificate_path(cluster_path.parent, site, AUTHORITY) for site in sorted(cluster.voting_sites)
+    )
     return hashlib.sha256(b"".join(map(read_public_key, paths))).hexdigest()[:16]

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from skyledger.ledger import actions, rules, succession
 from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.history import LedgerHistory
 from skyledger.ledger.state import Ledger
 from skyledger.protocol import control
 from skyledger.protocol.codec import Codec, read_version
@@ -45,6 +46,7 @@ def _refuse_if_abandoned(campaign: Campaign) -> None:
 class LedgerMachine:
     def __init__(self) -> None:
         self.ledger = Ledger()
+        self.history = LedgerHistory()
         self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry.
         self._entry_version = 0  # Of the entry that is being applied.
         self._request_refusals: dict[bytes, str | None] = {}
@@ -55,7 +57,8 @@ class LedgerMachine:
         proposal = PROPOSAL_CODEC.decode(data)
         self._entry_version = read_version(data)
         self._raise_version(self._entry_version)
-        self.ledger.sequence = index
+        self.ledger.sequence, self.ledger.leader_token = index, proposal.leader_token
+        self.history.record_entry(self.ledger.position)
         decision = self._decide_proposal(index, proposal)
         if campaign := self.ledger.latest_campaign:
             campaign.header = replace(campaign.header, write_count=campaign.header.write_count + 1)
@@ -63,12 +66,17 @@ class LedgerMachine:
         return decision
 
     def take_snapshot(self) -> bytes:
-        delta = replace(self.ledger.build_delta(0), request_refusals=self._request_refusals)
+        delta = replace(
+            self.ledger.build_delta(0),
+            request_refusals=self._request_refusals,
+            first_positions=self.history.first_positions,
+        )
         return SNAPSHOT_CODEC.encode(delta, self.cluster_version)
 
     def restore(self, snapshot: bytes) -> None:
         delta = SNAPSHOT_CODEC.decode(snapshot)
         self.ledger, self._request_refusals = Ledger(), delta.request_refusals
+        self.history = LedgerHistory(delta.first_positions)
         self.ledger.apply_delta(delta)
         self._raise_version(read_version(snapshot))
         self.on_change()
@@ -177,7 +185,8 @@ class LedgerMachine:
             )
         for block, item in checkpoint.items():
             if campaign.records[block].seal != item.seal:
-                record = replace(campaign.records[block], seal=item.seal, holders=(site, item.receipt.site))
+                holders = tuple(dict.fromkeys((site, item.receipt.site)))
+                record = replace(campaign.records[block], seal=item.seal, holders=holders)
                 campaign.put_record(record, self.ledger.sequence)
 
     def _add_holder(self, site: str, command: AddHolder) -> None:

@@ -64,7 +64,7 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
         len(find_underreplicated_blocks(each, [site], reports) & each.held_blocks[site])
         for each in ledger.campaigns.values()
     ):
-        yield f"{block_count:,} accepted block(s) are not yet at both other sites"
+        yield f"{block_count:,} accepted block(s) are not yet at two other sites"
     else:
         for other in list_available_sites(sites):
             other_report = reports[other].report
@@ -72,11 +72,14 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
                 yield f"{other} has not yet reported its copies"
             elif count := other_report.drain_dependencies[site]:
                 yield f"{other} has yet to check or repair its copies of {count:,} block(s) or documents"
-    if not sites[site].stale:
-        for source, target in itertools.permutations(list_available_sites(sites), 2):
+    if not sites[site].stale and sites[site].is_voter:
+        voters = {name: each for name, each in sites.items() if each.is_voter}
+        if len(voters) == 1:
+            yield f"{site} is the ledger's only voting site"
+        for source, target in itertools.permutations(list_available_sites(voters), 2):
             if reports[source].report.routes.get(target) != "direct":
                 yield f"{source} has no direct link to {target}, and the ledger needs two connected sites"
-        for other in sorted(sites.keys() - {site, *list_available_sites(sites)}):
+        for other in sorted(voters.keys() - {site, *list_available_sites(sites)}):
             yield f"{other} is out of service, and the ledger needs two sites"
 
 

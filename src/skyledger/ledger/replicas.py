@@ -4,7 +4,6 @@ The ledger lists the sites that have stored a block, and a site's report those t
 Reports are hints: a wrong one costs or delays an extra replica, and never removes one.
 """
 
-import itertools
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
@@ -15,8 +14,6 @@ from skyledger.protocol.operator import SiteStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import AgedReport
 
-REQUIRED_SITES = 2
-
 Reports = Mapping[str, AgedReport]
 
 
@@ -26,18 +23,19 @@ class _Outage(NamedTuple):
 
 
 def find_underreplicated_blocks(
-    campaign: Campaign, excluded_sites: Collection[str], reports: Reports, replica_count: int = REQUIRED_SITES
+    campaign: Campaign, excluded_sites: Collection[str], reports: Reports, replica_count: int | None = None
 ) -> BitMap:
-    """Return the accepted blocks with fewer than `replica_count` replicas outside `excluded_sites`."""
-    replicas = [
-        blocks - _get_missing_blocks(campaign, reports, site)
-        for site, blocks in campaign.held_blocks.items()
-        if site not in excluded_sites
-    ]
-    blocks = campaign.accepted_blocks.copy()
-    for group in itertools.combinations(replicas, replica_count):
-        blocks -= BitMap.intersection(*group)
-    return blocks
+    """Return the accepted blocks with fewer than `replica_count` replicas outside `excluded_sites`.
+
+    The default is the campaign's `required_site_count`.
+    """
+    levels = [BitMap() for _ in range(replica_count or campaign.spec.required_site_count)]  # Over 0, 1, ...
+    for site, held_blocks in campaign.held_blocks.items():
+        if site not in excluded_sites:
+            blocks = held_blocks - _get_missing_blocks(campaign, reports, site)
+            for index, level in enumerate(levels):
+                levels[index], blocks = level | blocks, level & blocks
+    return campaign.accepted_blocks - levels[-1]
 
 
 def _get_missing_blocks(campaign: Campaign, reports: Reports, site: str) -> BitMap:
@@ -65,7 +63,7 @@ def list_degraded_release_sites(campaign: Campaign, status: Status, reports: Rep
         and not (site.stale or site.has_enough_stores)
         and reports[name].report.capacity.has_down_store
     ]
-    if sites and (holder_count := REQUIRED_SITES - len(status.list_writable_sites())) > 0:
+    if sites and (holder_count := campaign.spec.required_site_count - len(status.list_writable_sites())) > 0:
         other_sites = status.sites.keys() - sites
         if find_underreplicated_blocks(campaign, other_sites, {}, replica_count=holder_count):
             return []
@@ -110,13 +108,14 @@ def describe_shortage(
     if unavailable_blocks:
         remedy += f"; {len(unavailable_blocks):,} of the blocks are at no available site"
         remedy += ", and may need a backup" if may_be_lost else ""
-    elif len(sites) - len(outages) >= REQUIRED_SITES and not awaits_fence:
+    elif len(sites) - len(outages) >= campaign.spec.required_site_count and not awaits_fence:
         remedy = f"wait while the other sites copy the blocks, or {remedy}"
     yield Problem(
         ProblemKind.LOST_FILE if may_be_lost else ProblemKind.MISSING_COPIES,
         f"{format_campaign(campaign)} is short of copies: {len(blocks):,} of "
-        f"{len(campaign.accepted_blocks):,} accepted block(s) are at fewer than {REQUIRED_SITES} "
-        f"available sites, because {' and '.join(outage.cause for outage in outages)}",
+        f"{len(campaign.accepted_blocks):,} accepted block(s) are at fewer than "
+        f"{campaign.spec.required_site_count} available sites, "
+        f"because {' and '.join(outage.cause for outage in outages)}",
         remedy,
     )
 

@@ -79,7 +79,7 @@ def is_held_elsewhere(campaign: Campaign, site: str, checkpoint: CheckpointBlock
     needs_inputs = any(reader not in checkpoint for reader in campaign.list_unaccepted_readers(block))
     return (
         item.receipt.seal == item.seal
-        and item.receipt.site != site
+        and (item.receipt.site != site or campaign.spec.required_site_count == 1)
         and (item.receipt.has_inputs or not needs_inputs)
     )
 

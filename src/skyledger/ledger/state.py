@@ -2,7 +2,7 @@
 
 from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.control import Rejoined, ResumeSite
-from skyledger.protocol.ledger import LedgerDelta, SiteModes
+from skyledger.protocol.ledger import HistoryPosition, LedgerDelta, SiteModes
 
 
 class Ledger:
@@ -10,8 +10,13 @@ class Ledger:
 
     def __init__(self) -> None:
         self.sequence = 0
+        self.leader_token = 0  # Of the entry at `sequence`.
         self.site_modes = SiteModes()
         self.campaigns: dict[str, Campaign] = {}
+
+    @property
+    def position(self) -> HistoryPosition:
+        return HistoryPosition(self.sequence, self.leader_token)
 
     @property
     def out_of_service_sites(self) -> tuple[str, ...]:
@@ -35,13 +40,15 @@ class Ledger:
 
     def build_delta(self, base_sequence: int) -> LedgerDelta:
         campaigns = [campaign.build_delta(base_sequence) for campaign in self.campaigns.values()]
-        return LedgerDelta(base_sequence, self.sequence, self.site_modes, campaigns)
+        return LedgerDelta(
+            base_sequence, self.sequence, self.site_modes, campaigns, leader_token=self.leader_token
+        )
 
     def can_apply(self, delta: LedgerDelta) -> bool:
         return delta.base_sequence <= self.sequence < delta.sequence
 
     def apply_delta(self, delta: LedgerDelta) -> None:
-        self.sequence = delta.sequence
+        self.sequence, self.leader_token = delta.sequence, delta.leader_token
         self.site_modes = delta.site_modes
         for change in delta.campaigns:
             if change.spec is not None and change.name not in self.campaigns:

@@ -44,7 +44,7 @@ class ClusterUpgrader:
         if blockers := list(filter(None, results)):
             return UpgradeResult(self._machine.cluster_version, blockers)
         # A fenced leader may lack the version. It exits on applying this entry, and the next leader answers.
-        proposal = Proposal(caller.site, time.time(), UpgradeCluster())
+        proposal = Proposal(caller.site, time.time(), UpgradeCluster(), leader_token=self._group.leader_token)
         await self._group.propose(PROPOSAL_CODEC.encode(proposal, version))
         logger.info("an operator of %s committed cluster version %d", caller.site, version)
         return UpgradeResult(self._machine.cluster_version)

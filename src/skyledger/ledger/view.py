@@ -78,6 +78,8 @@ def build_status(
         release=header.release.root_digest.hex() if header.release else None,
         sites=sites,
     )
+    if campaign:
+        status.required_site_count = campaign.spec.required_site_count
     if campaign and not campaign.is_closed:
         status.degraded_release_sites = replicas.list_degraded_release_sites(campaign, status, reports)
     status.add_problems(_find_problems(ledger, campaign, reports, sites))
@@ -212,6 +214,8 @@ def _describe_site(
         relayed_bytes=report.relayed_bytes,
         repair_block_count=report.repair_block_count,
         follower_lags=report.follower_lags,
+        is_voter=report.is_voter,
+        started_stages=report.started_stages,
     )
 
 

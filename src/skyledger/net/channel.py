@@ -57,9 +57,9 @@ class Channel:
         self._dialer = dialer
         self._tasks = tasks
         self._target = target
-        self._via_site = dialer.find_relay_site(target) if is_detour else None
-        self._fallback_site = None if is_detour else dialer.find_relay_site(target)
-        self._health = dialer.get_health(target, self._via_site)
+        self._is_detour = is_detour and dialer.has_relay(target)
+        self._has_fallback = not is_detour and dialer.has_relay(target)
+        self._health = dialer.get_health(target, is_relayed=self._is_detour)
         self._dials: list[asyncio.Task[None]] = []
         self._dial_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._backlog = MessageBacklog()
@@ -118,17 +118,17 @@ class Channel:
         if not self._dials and get_time() >= self._retry_at:
             self._failure_reason = "no response to connection attempts"
             self._dial_ended, self._is_refused = asyncio.get_running_loop().create_future(), False
-            self._dials.append(self._tasks.start_task(self._dial_route(self._via_site, 0)))
-            if self._fallback_site is not None:
+            self._dials.append(self._tasks.start_task(self._dial_route(0, is_relayed=self._is_detour)))
+            if self._has_fallback:
                 is_suspected = self._health.is_suspected or self._health.is_firewalled
                 delay_ticks = 0 if is_suspected else RELAY_DELAY_TICKS
-                self._dials.append(self._tasks.start_task(self._dial_route(self._fallback_site, delay_ticks)))
+                self._dials.append(self._tasks.start_task(self._dial_route(delay_ticks, is_relayed=True)))
         return bool(self._dials)
 
     async def _wait_for_dial(self) -> None:
         """The dial outlives a caller's timeout, so even a very slow one serves a later call."""
         timeout_ticks = self._health.get_timeout_ticks(get_time())
-        if self._fallback_site or self._via_site:
+        if self._has_fallback or self._is_detour:
             timeout_ticks += REMOTE_DIAL_TICKS
         dial_ended, silence = self._dial_ended, liveness.SilenceCounter(get_time())
         while silence.count_tick(get_time(), self._health.busy_at) <= timeout_ticks:
@@ -137,25 +137,25 @@ class Channel:
             if dial_ended.done():
                 return
 
-    async def _dial_route(self, via_site: str | None, delay_ticks: int) -> None:
+    async def _dial_route(self, delay_ticks: int, *, is_relayed: bool) -> None:
         for _ in range(delay_ticks):
             await asyncio.sleep(liveness.TICK_S)
         while True:
             try:
-                connection = await self._dialer.dial_target(self._target, via_site)
+                connection = await self._dialer.dial_target(self._target, is_relayed=is_relayed)
             except DialError as error:
                 is_idle = get_time() - self.used_at > DIAL_IDLE_TIMEOUT_S
-                may_be_firewall = isinstance(error, TcpRefusalError) and self._fallback_site is not None
+                may_be_firewall = isinstance(error, TcpRefusalError) and self._has_fallback
                 is_final = error.is_refusal and not may_be_firewall
                 self._health.is_firewalled &= not is_final
-                if self.connection is None and (is_final or is_idle or self._fallback_site is None):
+                if self.connection is None and (is_final or is_idle or not self._has_fallback):
                     self._record_failure(str(error), backoff_s=random.uniform(*BACKOFF_RANGE_S))
                     if error.is_overload:
                         self._retry_at += self._overload_backoff.record_failure()
                         self._overloaded_until = self._retry_at
                     return
                 self._failure_reason = str(error)
-                if via_site is None:
+                if not is_relayed:
                     self._is_refused = may_be_firewall
                 elif self._is_refused:
                     self._health.is_firewalled = False
@@ -164,16 +164,16 @@ class Channel:
                 )
                 if fails_callers:
                     self._wake_callers()
-                is_backoff = fails_callers and via_site is None
+                is_backoff = fails_callers and not is_relayed
                 await asyncio.sleep(random.uniform(*BACKOFF_RANGE_S) if is_backoff else liveness.TICK_S)
             else:
-                self._adopt_connection(connection, is_fallback=via_site != self._via_site)
+                self._adopt_connection(connection, is_fallback=is_relayed and not self._is_detour)
                 return
 
     def _adopt_connection(self, connection: OutboundConnection, *, is_fallback: bool) -> None:
         self._health.is_firewalled = is_fallback and self._is_refused
         if is_fallback:
-            logger.info("connected to %s through site %s", self._target.name, self._fallback_site)
+            logger.info("connected to %s through a third site", self._target.name)
         else:
             self._cancel_dials()
         if self.connection is not None:

@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
+from collections import defaultdict
+from collections.abc import Iterator
 from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
@@ -37,12 +40,12 @@ class Dialer:
         self._cluster = cluster
         self._credentials = credentials
         self._connector = connector
-        self._health: dict[tuple[str, str | None], PathHealth] = {}
-        self._relays: dict[tuple[str, Role], list[str]] = {}
+        self._health: dict[tuple[str, bool], PathHealth] = {}
+        self._relays: dict[tuple[str, Role], list[str]] = {}  # By the target's site and role.
 
-    def get_health(self, target: Node, via_site: str | None = None) -> PathHealth:
-        if (key := (target.name, via_site)) not in self._health:
-            self._health[key] = PathHealth() if via_site else PathHealth(partial(self._start_probe, target))
+    def get_health(self, target: Node, *, is_relayed: bool = False) -> PathHealth:
+        if (key := (target.name, is_relayed)) not in self._health:
+            self._health[key] = PathHealth() if is_relayed else PathHealth(partial(self._start_probe, target))
         return self._health[key]
 
     def _start_probe(self, target: Node) -> None:
@@ -57,36 +60,33 @@ class Dialer:
             health.is_probing = True
             self._tasks.start_task(probe_target())
 
-    def find_relay_site(self, target: Node) -> str | None:
-        endpoints = (self._credentials.identity.site, target.site)
-        if endpoints[0] == endpoints[1]:
-            return None
-        return next((site for site in self._cluster.sites if site not in endpoints), None)
+    def has_relay(self, target: Node) -> bool:
+        return target.site != self._credentials.identity.site and len(self._cluster.sites) > 2
 
-    async def dial_target(self, target: Node, via_site: str | None) -> OutboundConnection:
+    async def dial_target(self, target: Node, *, is_relayed: bool) -> OutboundConnection:
         """Return a connection to `target`, or raise `DialError`."""
-        if via_site is None:
-            transport = await self._connector.open_transport(target, CONNECT_TIMEOUT_S)
+        if is_relayed:
+            transport = await self._open_tunnel(target)
         else:
-            transport = await self._open_tunnel(target, via_site)
-        return await self._start_session(transport, target, via_site)
+            transport = await self._connector.open_transport(target, CONNECT_TIMEOUT_S)
+        return await self._start_session(transport, target, is_relayed=is_relayed)
 
     async def _start_session(
-        self, transport: asyncio.Transport, target: Node, via_site: str | None
+        self, transport: asyncio.Transport, target: Node, *, is_relayed: bool
     ) -> OutboundConnection:
         connection = OutboundConnection(
-            self._credentials, self._validator, target, self.get_health(target, via_site)
+            self._credentials, self._validator, target, self.get_health(target, is_relayed=is_relayed)
         )
         await connection.perform_handshake(transport)
         return connection
 
-    async def _open_tunnel(self, target: Node, via_site: str) -> asyncio.Transport:
-        relays, failures = self._get_relays(via_site, target.role), []
+    async def _open_tunnel(self, target: Node) -> asyncio.Transport:
+        relays, failures = self._get_relays(target.site, target.role), []
         for name in relays[:MAX_RELAY_ATTEMPTS]:
             relay = self._cluster.nodes[name]
             try:
                 transport = await self._connector.open_transport(relay, RELAY_CONNECT_TIMEOUT_S)
-                connection = await self._start_session(transport, relay, None)
+                connection = await self._start_session(transport, relay, is_relayed=False)
                 return await connection.request_tunnel(target.name, CONNECT_TIMEOUT_S)
             except (DialError, RpcError) as error:
                 failures.append(f"relay {name}: {error}")
@@ -97,8 +97,16 @@ class Dialer:
         raise DialError("; ".join(failures))
 
     def _get_relays(self, site: str, role: Role) -> list[str]:
-        """Return the shared preference order. It starts shuffled, so that clients spread over the relays."""
+        """Return the shared preference order for targets at `site`.
+
+        It starts shuffled, so that clients spread over the relays, and alternates between the third sites.
+        """
         if (site, role) not in self._relays:
-            names = self._cluster.list_nodes(site, role)
-            self._relays[site, role] = random.sample(names, len(names))
+            endpoints, cluster = (self._credentials.identity.site, site), self._cluster
+            nodes = [
+                node for node in cluster.nodes.values() if node.role == role and node.site not in endpoints
+            ]
+            counters: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
+            ordered = sorted(random.sample(nodes, len(nodes)), key=lambda node: next(counters[node.site]))
+            self._relays[site, role] = [node.name for node in ordered]
         return self._relays[site, role]

@@ -29,7 +29,7 @@ class LeaderClient:
         """`fallback` is a nearby member to ask after a failure, instead of trying each node in turn."""
         self._network = network
         self._nodes = list(nodes)
-        self._fallback = fallback
+        self.fallback = fallback
         self.target = fallback or self._nodes[0]
 
     async def call_once(
@@ -51,7 +51,7 @@ class LeaderClient:
                     self.target = error.leader
                 else:
                     self.target = (
-                        self._fallback or self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
+                        self.fallback or self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
                     )
             raise
 

@@ -217,11 +217,11 @@ class DirectoryConfirmation:
             return True
         name = self._get_stamp().node
         holders = {node for node in holders if not _is_contradicted(replies[node].log, name, self._log)}
-        sites = (self._cluster.list_nodes(site, Role.REGISTRY) for site in self._cluster.sites)
+        sites = (self._cluster.list_nodes(site, Role.REGISTRY) for site in self._cluster.voting_sites)
         return any(2 * len(holders.intersection(nodes)) > len(nodes) for nodes in sites)
 
     async def _poll_nodes(self) -> dict[str, LedgerNonces]:
-        nodes = self._cluster.list_registry_nodes(self._cluster.sites)
+        nodes = self._cluster.list_registry_nodes(self._cluster.voting_sites)
         results = await asyncio.gather(*map(self._fetch_nonces, nodes))
         return {node: reply for node, reply in zip(nodes, results, strict=True) if reply}
 

@@ -32,7 +32,7 @@ class TokenConflictError(ForeignClusterError):
 
 
 def build_ledger_membership(cluster: ClusterConfig) -> Membership:
-    return Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.sites})
+    return Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.voting_sites})
 
 
 def is_ledger_quorum(cluster: ClusterConfig, nodes: Iterable[str]) -> bool:
@@ -51,7 +51,7 @@ class Discovery:
         for report in map(self.reports.get, self._cluster.list_nodes(site, Role.REGISTRY)):
             if report and report.state == FormationState.STARTED and (stamp := report.stamp).membership:
                 counts[key := (stamp.cluster_id, stamp.site_incarnation)] += 1
-                if 2 * counts[key] > len(stamp.membership[site]):
+                if 2 * counts[key] > len(stamp.membership.get(site, ())):
                     return stamp
         return None
 
@@ -96,19 +96,19 @@ async def fetch_quorum_tokens(cluster: ClusterConfig, network: Network) -> tuple
     discovery = Discovery(cluster, network)
     await discovery.poll_sites([network.identity.site], 1)
     if any(report.stamp.cluster_tokens for report in discovery.reports.values()):
-        await discovery.poll_sites(cluster.sites, len(cluster.sites))
+        await discovery.poll_sites(cluster.voting_sites, len(cluster.voting_sites))
     return discovery.find_quorum_tokens(network.validator.hello.cluster_id)
 
 
 async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
-    """Raise `ForeignClusterError` if f+1 registry nodes at each of two sites have one other id.
+    """Raise `ForeignClusterError` if f+1 registry nodes at most voting sites have one other id.
 
     Less evidence would let foreign directories at one site stop healthy processes.
     Raise `NodeRefusedError` if this build lacks the version of its own cluster (R14).
     """
-    own_id, site_count = network.validator.hello.cluster_id, len(cluster.sites)
+    own_id, site_count = network.validator.hello.cluster_id, len(cluster.voting_sites)
     discovery = Discovery(cluster, network)
-    stamps = await discovery.poll_sites(cluster.sites, site_count)
+    stamps = await discovery.poll_sites(cluster.voting_sites, site_count)
     running_ids = {own_id} if own_id else {stamp.cluster_id for stamp in stamps}
     for report in discovery.reports.values():
         if report.stamp.cluster_id in running_ids:

@@ -225,7 +225,7 @@ class Formation:
 
     async def _prepare_formation(self, reports: dict[str, FormationReport]) -> None:
         """Adopt the id of a prepared node. While there is none, only the first node may store its own."""
-        ready = _select_nodes(reports, lambda report: report.stamp.membership == self._stamp.membership)
+        ready = _select_nodes(reports, self._has_same_membership)
         prepared = _select_nodes(reports, lambda report: report.state == FormationState.PREPARED)
         if ready != self._registries:
             await self._wait_for_registries(ready)
@@ -236,6 +236,10 @@ class Formation:
             await self._store_proposal(cluster_id)
         else:
             await self._wait_for_registries(self._registries[1:])
+
+    def _has_same_membership(self, report: FormationReport) -> bool:
+        expected = stamps.build_stamp(self._cluster, report.stamp.node, "")
+        return report.stamp.membership == expected.membership
 
     async def _check_stores(self) -> str | None:
         """Return what to wait for, if the site's stores may belong to an earlier cluster."""

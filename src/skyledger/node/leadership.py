@@ -70,7 +70,7 @@ class LeadershipMonitor:
         cluster: ClusterConfig,
         network: Network,
         group: RaftGroup[Any],
-        ledger_group: RaftGroup[Any],
+        ledger_group: RaftGroup[Any] | None,
         get_disk_failure: Callable[[], str | None],
     ) -> None:
         self.group = group
@@ -125,7 +125,7 @@ class LeadershipMonitor:
             self._find_fault(),
             [target for target, is_reachable in routes.items() if is_reachable],
             [target for target, is_reachable in routes.items() if is_reachable is False],
-            None if self._is_replica_lagging else self._ledger_group.leader,
+            self._get_ledger_leader(),
             {target: probe.duration_s for target, probe in probes.items()},
             loop_delay_s,
             [each for each in connection_targets if routes[each] is False],
@@ -157,6 +157,12 @@ class LeadershipMonitor:
                 if targets and index % period == 0
             ]
 
+    def _get_ledger_leader(self) -> str | None:
+        """Without a replica, a node needs only its routes to the voting sites, which count separately."""
+        if self._ledger_group is None:
+            return self._node
+        return None if self._is_replica_lagging else self._ledger_group.leader
+
     def _find_fault(self) -> str | None:
         return self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter")
 
@@ -185,8 +191,9 @@ class LeadershipMonitor:
     async def _wait_for_next_round(self) -> None:
         await asyncio.sleep(self._round_started_at + ROUND_INTERVAL_S - get_time())
         self._round_started_at = get_time()
-        self._is_replica_lagging = self._ledger_group.applied_index < self._ledger_commit_index
-        self._ledger_commit_index = self._ledger_group.known_commit_index
+        if self._ledger_group:
+            self._is_replica_lagging = self._ledger_group.applied_index < self._ledger_commit_index
+            self._ledger_commit_index = self._ledger_group.known_commit_index
 
     async def _poll_peer(self, peer: str, query: FitnessQuery) -> Fitness | None:
         timeout_s = CALL_TIMEOUT_S + (PROBE_TIMEOUT_S if query.probes_connections else 0.0)

@@ -1,4 +1,4 @@
-"""A registry node: one member of its site's Raft group, and one member of the ledger's."""
+"""A registry node: one member of its site's Raft group, and at a voting site one of the ledger's."""
 
 import asyncio
 import logging
@@ -14,6 +14,7 @@ from skyledger.node.leadership import LeadershipMonitor, register_leadership_han
 from skyledger.node.rejoin import RejoinMonitor
 from skyledger.protocol.deployment import GET_INCARNATION
 from skyledger.protocol.leadership import CHECK_ELECTION
+from skyledger.protocol.ledger import Decision
 from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
 from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initialize_group
 from skyledger.registry.compaction import run_compaction
@@ -33,8 +34,12 @@ REGISTRY_TIMING = Timing(heartbeat_s=0.1, election_timeout_s=0.5)
 LEDGER_TIMING = Timing(heartbeat_s=0.2, election_timeout_s=1.0)
 
 
-def initialize_registry(disk: Disk) -> None:
-    for name in (REGISTRY_GROUP, LEDGER_GROUP):
+def list_groups(*, has_ledger: bool) -> tuple[str, ...]:
+    return (REGISTRY_GROUP, LEDGER_GROUP) if has_ledger else (REGISTRY_GROUP,)
+
+
+def initialize_registry(disk: Disk, *, has_ledger: bool = True) -> None:
+    for name in list_groups(has_ledger=has_ledger):
         initialize_group(disk, name)
 
 
@@ -66,7 +71,6 @@ class RegistryNode:
         random: Random,
     ) -> None:
         site = cluster.nodes[name].site
-        members = {each: cluster.list_nodes(each, Role.REGISTRY) for each in cluster.sites}
         self._disk_monitor = DiskMonitor(disk, PROBE_PATH)
         host: dict[str, Any] = {
             "network": network,
@@ -79,22 +83,30 @@ class RegistryNode:
         self.registry_group = RaftGroup(
             name=REGISTRY_GROUP,
             node=name,
-            sites={site: members[site]},
+            sites={site: cluster.list_nodes(site, Role.REGISTRY)},
             state_machine=self.registry,
             timing=REGISTRY_TIMING,
             **host,
         )
-        self.ledger_group = RaftGroup(
-            name=LEDGER_GROUP,
-            node=name,
-            sites=members,
-            state_machine=self.ledger,
-            timing=LEDGER_TIMING,
-            **host,
-        )
+        self.ledger_group: RaftGroup[Decision] | None = None  # R25: `ledger` stays empty without it.
+        self._ledger_server: LedgerServer | None = None
+        if site in cluster.voting_sites:
+            self.ledger_group = RaftGroup(
+                name=LEDGER_GROUP,
+                node=name,
+                sites={each: cluster.list_nodes(each, Role.REGISTRY) for each in cluster.voting_sites},
+                state_machine=self.ledger,
+                timing=LEDGER_TIMING,
+                **host,
+            )
+            self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
+        self._groups: list[RaftGroup[Any]] = [
+            each for each in (self.registry_group, self.ledger_group) if each
+        ]
         spool_directory = SpoolDirectory(self._disk_monitor.disk, runtime_disk)
         self._spool = RowSpool(name, network, spool_directory, self.registry_group, self.registry)
         self._rejoin_monitor = RejoinMonitor(
+            cluster,
             network,
             self._disk_monitor.disk,
             cluster.get_incarnation(name),
@@ -109,14 +121,13 @@ class RegistryNode:
             network,
             self.registry_group,
             self.registry,
-            self.ledger,
+            self.ledger if self.ledger_group else None,
             self._spool,
             self._rejoin_monitor.check_site_state,
         )
-        self._ledger_server = LedgerServer(cluster, network, self.ledger_group, self.ledger)
         self._leadership_monitors = [
             LeadershipMonitor(name, cluster, network, group, self.ledger_group, self._get_disk_failure)
-            for group in (self.registry_group, self.ledger_group)
+            for group in self._groups
         ]
         register_leadership_handlers(cluster, network, self._leadership_monitors)
         network.register_handler(CHECK_ELECTION, self._leadership_monitors[0].check_election)
@@ -125,7 +136,7 @@ class RegistryNode:
 
     async def run(self, report_disk_failure: Callable[[str | None], None]) -> None:
         def propagate_failure() -> None:
-            for group in (self.registry_group, self.ledger_group):
+            for group in self._groups:
                 group.set_disk_failure(self._disk_monitor.failure)
             report_disk_failure(self._disk_monitor.failure)
 
@@ -137,24 +148,29 @@ class RegistryNode:
             tasks.create_task(self._run_registry_group())
             tasks.create_task(self._run_ledger_group(tasks))
             for part in (self._spool, self._registry_server, self._ledger_server):
-                tasks.create_task(part.run())
+                if part:
+                    tasks.create_task(part.run())
             for monitor in self._leadership_monitors:
                 tasks.create_task(monitor.run())
             tasks.create_task(run_compaction(self.registry_group, self.registry))
 
     async def _run_registry_group(self) -> None:
+        if self.ledger_group is None:
+            await self._rejoin_monitor.store_marker()
         await self._spool.recover_files()
         await self.registry_group.run(self._spool.restore_files)
 
     async def _run_ledger_group(self, tasks: asyncio.TaskGroup) -> None:
         if self._rejoin_monitor.is_rejoining:
-            await self._rejoin_monitor.store_marker()
+            if self.ledger_group:
+                await self._rejoin_monitor.store_marker()
             tasks.create_task(self._rejoin_monitor.run())
-        await self.ledger_group.run()
+        if self.ledger_group:
+            await self.ledger_group.run()
 
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""
-        parts = (self.registry_group, self.ledger_group, self._spool, self._rejoin_monitor)
+        parts: list[Any] = [*self._groups, self._spool, self._rejoin_monitor]
         return self._disk_monitor.failure or next(
             (part.pause_cause for part in parts if part.pause_cause), None
         )
@@ -162,7 +178,7 @@ class RegistryNode:
     async def _get_status(self, _caller: Identity, _request: None) -> NodeStatus:
         return NodeStatus(
             _describe_group(self.registry_group),
-            _describe_group(self.ledger_group),
+            _describe_group(self.ledger_group) if self.ledger_group else None,
             disk_failure=self._get_disk_failure(),
             restore_failure=self._spool.describe_restore_failure(),
             is_restoring=self._spool.is_restoring(),
@@ -172,7 +188,7 @@ class RegistryNode:
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:
         if node in self.registry.store_incarnations:
             return self.registry.store_incarnations[node]
-        return max(group.get_known_incarnation(node) for group in (self.registry_group, self.ledger_group))
+        return max(group.get_known_incarnation(node) for group in self._groups)
 
 
 def _describe_group(group: RaftGroup[Any]) -> GroupStatus:

@@ -1,11 +1,15 @@
 """R12.10: tracks whether a restore may have removed decisions from the site's copy of the ledger."""
 
 import asyncio
+import contextlib
 from typing import Any
 
+from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
+from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.node.stamp import write_file
+from skyledger.protocol.ledger import CONFIRM_POSITION
 from skyledger.protocol.operator import GET_NODE_STATUS
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.machine import RegistryMachine
@@ -16,6 +20,7 @@ MARKER_PREFIX = "rejoining."  # The suffix is the incarnation with which the nod
 ALL_SITES_MARKER = f"{MARKER_PREFIX}all-sites"  # Every site is restored, as in a rehearsal.
 POLL_INTERVAL_S = 0.25
 POLL_TIMEOUT_S = 2.0
+READ_TIMEOUT_S = 10.0
 
 
 def format_marker_path(incarnation: int) -> str:
@@ -25,6 +30,8 @@ def format_marker_path(incarnation: int) -> str:
 class RejoinMonitor:
     """A node is rejoining if its ledger replica is blank at its start, or `cluster restore` has marked it.
 
+    At a site that does not vote, the registry's directory stands for the replica.
+
     The site's log is current while a majority is not rejoining, so a cut-off site with one blank node keeps
     working (P3). One such node proves nothing: it may have been down before its peers were restored.
     The replica may vote long before the site's copy is current, so a marker file persists the state.
@@ -32,16 +39,18 @@ class RejoinMonitor:
 
     def __init__(
         self,
+        cluster: ClusterConfig,
         network: Network,
         disk: Disk,
         incarnation: int,
         registry_group: RaftGroup[Any],
-        ledger_group: RaftGroup[Any],
+        ledger_group: RaftGroup[Any] | None,
         replica: LedgerMachine,
         registry: RegistryMachine,
     ) -> None:
         self.is_rejoining = True
         self._retrier = DiskRetrier("the data directory")
+        self._cluster = cluster
         self._network = network
         self._disk = disk
         self._marker_path = format_marker_path(incarnation)
@@ -58,18 +67,19 @@ class RejoinMonitor:
 
     async def recover_state(self) -> None:
         """Call before the groups run."""
-        self._is_ledger_blank = await self._retrier.run_call(self._ledger_group.read_blank_flag)
+        group = self._ledger_group or self._registry_group
+        self._is_ledger_blank = await self._retrier.run_call(group.read_blank_flag)
         marker_paths = await self._retrier.run_call(self._list_markers)
         self.is_rejoining = self._is_ledger_blank or bool(marker_paths)
         # The restore of a site marks only the ledger's directory, but rolls back both groups.
         if self._is_ledger_blank or self._marker_path in marker_paths:
             self._registry_group.adopt_incarnation()
-            self._ledger_group.adopt_incarnation()
-        if ALL_SITES_MARKER in marker_paths:
+            group.adopt_incarnation()
+        if self._ledger_group and ALL_SITES_MARKER in marker_paths:
             self._ledger_group.require_all_sites()
 
     async def store_marker(self) -> None:
-        """Call before the ledger's group runs, because the group clears its blank flag."""
+        """Call before the blank group runs, because it clears its flag."""
         if self._is_ledger_blank:
             await self._retrier.run_call(lambda: write_file(self._disk, self._marker_path, b""))
 
@@ -108,13 +118,24 @@ class RejoinMonitor:
         await self._retrier.run_call(remove_files)
 
     async def _wait_for_copy(self) -> None:
-        """R12.4: the entry with this node's nonce follows every decision that preceded its start."""
-        while not self._ledger_group.has_applied_own_nonce:
-            await asyncio.sleep(POLL_INTERVAL_S)
-        sequence = self._replica.ledger.sequence
+        sequence = await self._read_sequence()
         while self._registry.ledger.sequence < sequence:
             await asyncio.sleep(POLL_INTERVAL_S)
         self.is_rejoining = False
+
+    async def _read_sequence(self) -> int:
+        """Return a sequence that covers every decision that preceded this node's start."""
+        if self._ledger_group:
+            while not self._ledger_group.has_applied_own_nonce:  # R12.4
+                await asyncio.sleep(POLL_INTERVAL_S)
+            return self._replica.ledger.sequence
+        client = LeaderClient(self._network, self._cluster.list_ledger_nodes(self._registry.site))
+        while self.is_rejoining:
+            with contextlib.suppress(RpcError):
+                position = self._registry.ledger.position
+                return await client.call(CONFIRM_POSITION, position, timeout_s=READ_TIMEOUT_S)
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return 0
 
     async def _wait_for_peers(self) -> None:
         """Only a voter has the peers' log, which they lose if they are restored next."""

@@ -34,9 +34,13 @@ _ENTRIES_WITHOUT_DATA = (LOCK_FILE, TEMPORARY_FILE, "lost+found")
 
 
 def build_stamp(cluster: ClusterConfig, name: str, cluster_id: str, site_incarnation: int = 0) -> Stamp:
-    membership = {site: cluster.list_nodes(site, Role.REGISTRY) for site in sorted(cluster.sites)}
-    is_registry = cluster.nodes[name].role == Role.REGISTRY
-    return Stamp(cluster_id, site_incarnation, name, membership if is_registry else None)
+    node = cluster.nodes[name]
+    if node.role != Role.REGISTRY:
+        return Stamp(cluster_id, site_incarnation, name, None)
+    sites = sorted({node.site, *cluster.voting_sites})
+    membership = {site: cluster.list_nodes(site, Role.REGISTRY) for site in sites}
+    follows_ledger = node.site not in cluster.voting_sites
+    return Stamp(cluster_id, site_incarnation, name, membership, follows_ledger=follows_ledger)
 
 
 def encode_stamp(stamp: Stamp) -> bytes:
@@ -94,7 +98,7 @@ def check_membership(stamp: Stamp, cluster: ClusterConfig) -> None:
         counts = ", ".join(f"{len(nodes)} at {site}" for site, nodes in stamp.membership.items())
         raise NodeRefusedError(
             f"the Raft membership cannot change: cluster {stamp.cluster_id} was formed with other registry "
-            f"nodes ({counts}) than the cluster file has; restore its sites and registry lists"
+            f"nodes ({counts}) than the cluster file has; restore its ledger_sites and registry lists"
         )
 
 

@@ -24,10 +24,13 @@ class Stamp(StoredMap, frozen=True, omit_defaults=True):
     cluster_id: str
     site_incarnation: int
     node: str
-    membership: dict[str, list[str]] | None  # The registry nodes by site. None for a store.
+    membership: (
+        dict[str, list[str]] | None
+    )  # The registry nodes of its own and the voting sites, if it is one.
     # These two distinguish clusters that have derived the same `cluster_id`. See `node.confirmation`.
     node_token: Annotated[str, AddedIn(4)] = ""
     cluster_tokens: Annotated[tuple[str, ...], AddedIn(4)] = ()
+    follows_ledger: Annotated[bool, AddedIn(5)] = False  # A registry node of a site that does not vote (R25).
 
 
 class FormationReport(msgspec.Struct, frozen=True):

@@ -125,6 +125,14 @@ class Proposal(Message, frozen=True):
     site: str
     time: float
     command: Command
+    leader_token: Annotated[int, AddedIn(5)] = 0  # The ledger's leader sets it to `RaftGroup.leader_token`.
+
+
+class HistoryPosition(Message, frozen=True):
+    """Identifies the ledger's log up to one command."""
+
+    sequence: int = 0
+    leader_token: int = 0
 
 
 class Decision(Message, frozen=True):
@@ -181,8 +189,26 @@ class LedgerDelta(Message, frozen=True, tag="ledger"):
     request_refusals: Annotated[dict[bytes, str | None], AddedIn(4)] = {}
     # Only in a site's log. Random, so that stores can tell this entry from those of an undone history.
     history_token: Annotated[int, AddedIn(5)] = 0
+    leader_token: Annotated[int, AddedIn(5)] = 0  # Of the entry at `sequence`.
+    # Only in the ledger's own snapshots: the first position of each leader.
+    first_positions: Annotated[list[HistoryPosition], AddedIn(5)] = []
+
+
+class LedgerChanges(Message, frozen=True):
+    delta: LedgerDelta | None  # None if nothing has changed for a while.
+    cluster_version: int
 
 
 _REGISTRY = (Role.REGISTRY,)
 PROPOSE_COMMAND = Method("ledger.propose", Proposal, Decision, _REGISTRY, _REGISTRY)
 READ_SEQUENCE = Method("ledger.read_sequence", type(None), int, _REGISTRY, _REGISTRY)
+# From the sites that do not vote (R25). Both fail with REVOKED if the ledger's history lacks the position.
+CONFIRM_POSITION = Method("ledger.confirm_position", HistoryPosition, int, remote_roles=_REGISTRY)
+READ_CHANGES = Method(
+    "ledger.read_changes",
+    HistoryPosition,
+    LedgerChanges,
+    remote_roles=_REGISTRY,
+    is_cancellable=True,
+    has_large_reply=True,
+)

@@ -11,7 +11,7 @@ from skyledger.protocol.control import AuditRecord, FenceSite, SitePause, Update
 from skyledger.protocol.files import FileRef, Message
 from skyledger.protocol.ledger import Succession
 from skyledger.protocol.problems import Problem, Severity, rank_problem
-from skyledger.protocol.records import BlockRecord, CampaignSpec, OwnershipEvent, Release
+from skyledger.protocol.records import REQUIRED_SITE_COUNT, BlockRecord, CampaignSpec, OwnershipEvent, Release
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.specs.pipeline import PipelineSpec
@@ -101,6 +101,8 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     relayed_bytes: dict[str, int] = {}  # The part of `inbound_links` that came through the third site.
     repair_block_count: int = 0  # The accepted blocks whose copies the site has yet to check or restore.
     follower_lags: FollowerLags = {}  # Covers only the Raft groups whose leader is at this site.
+    is_voter: bool = True  # It is one of the cluster file's `ledger_sites`.
+    started_stages: tuple[str, ...] = ()  # Its current leader has leased a job of each.
 
 
 class Status(msgspec.Struct, kw_only=True):
@@ -133,6 +135,7 @@ class Status(msgspec.Struct, kw_only=True):
     problem_details: list[Problem] = []  # Worst first.
     sites: dict[str, SiteStatus]
     degraded_release_sites: list[str] = []  # They have too few stores, but suffice for a publication.
+    required_site_count: int = REQUIRED_SITE_COUNT  # That of the campaign's `CampaignSpec`.
 
     def get_route(self, site: str, peer_site: str) -> Route | None:
         """Return the worse of the two sites' views of their link, or None if both are stale."""
@@ -149,7 +152,7 @@ class Status(msgspec.Struct, kw_only=True):
     def can_store_release(self) -> bool:
         """The observer builds a release's documents, and another site must hold them too (R10)."""
         sites = self.list_release_sites()
-        return self.observer in sites and len(sites) > 1
+        return self.observer in sites and len(sites) >= self.required_site_count
 
     def has_critical_problem(self) -> bool:
         return any(problem.severity == Severity.CRITICAL for problem in self.problem_details)
@@ -181,11 +184,14 @@ class GroupStatus(msgspec.Struct):
 
 class NodeStatus(msgspec.Struct):
     registry: GroupStatus
-    ledger: GroupStatus
+    ledger: GroupStatus | None  # None at a site that does not vote (R25).
     disk_failure: str | None = None
     restore_failure: str | None = None  # Why its spool lacks files.
     is_restoring: bool = False
     is_rejoining: bool = False  # A restore may have removed decisions from its site's copy of the ledger.
+
+    def get_groups(self) -> dict[str, GroupStatus]:
+        return {"registry": self.registry} | ({"ledger": self.ledger} if self.ledger else {})
 
 
 class CampaignOutline(Message, frozen=True):

@@ -11,6 +11,7 @@ from skyledger.specs.reuse import Origin, ReuseSpec
 from skyledger.specs.stored import AddedIn
 
 MAX_CATALOG_SCHEMA_BYTES = 2 << 20
+REQUIRED_SITE_COUNT = 2
 
 
 class SuccessionKeys(Message, frozen=True):
@@ -34,6 +35,8 @@ class CampaignSpec(Message, frozen=True):
     # The id and detector columns, if configured or chosen among several. None for earlier builds.
     key_columns: Annotated[dict[str, str] | None, AddedIn(4)] = None
     succession_keys: Annotated[SuccessionKeys | None, AddedIn(4)] = None
+    # The sites that must hold a file for R1, R6 and R10. 1 if the cluster had a lone site at submission.
+    required_site_count: Annotated[int, AddedIn(5)] = REQUIRED_SITE_COUNT
 
     def list_sources(self) -> list[str]:
         return [source.campaign for source in self.reuse.sources] if self.reuse else []

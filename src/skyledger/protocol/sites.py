@@ -102,6 +102,9 @@ class SiteReport(Message, frozen=True):
     has_store_route: bool = False  # A probe between its stores and another site's has just succeeded.
     own_file_uses: tuple[SoftwareUse, ...] = ()  # Their records show the site's copy of the pipeline's files.
 
+    is_voter: bool = True
+    started_stages: tuple[str, ...] = ()
+
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})
         return sum(counters.values()) - counters.get("backlog_bytes", 0)
@@ -145,7 +148,8 @@ class ConfirmRequest(Message, frozen=True):
 
 
 _REGISTRY = (Role.REGISTRY,)
-# The reply also has the third site's report, so a site is silent only if neither other site hears it.
-GET_REPORTS = Method("site.reports", type(None), list[AgedReport], remote_roles=_REGISTRY)
+# The reply also has the third sites' reports, so a site is silent only if no other site hears it.
+# The request names those to omit.
+GET_REPORTS = Method("site.reports", list[str], list[AgedReport], remote_roles=_REGISTRY)
 OFFER_BLOCK = Method("site.offer", Offer, OfferReply, remote_roles=_REGISTRY)
 CONFIRM_FILES = Method("site.confirm", ConfirmRequest, list[Availability], remote_roles=_REGISTRY)

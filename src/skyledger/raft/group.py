@@ -114,6 +114,11 @@ class RaftGroup(Generic[ResultT]):
         return self._driver.core.state.nonce
 
     @property
+    def leader_token(self) -> int:
+        """Identifies this node's term. Two logs that have it at one index are equal up to that index."""
+        return self.nonce ^ self.term
+
+    @property
     def is_voter(self) -> bool:
         return self._driver.core.state.status is Status.VOTER
 

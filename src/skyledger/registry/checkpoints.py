@@ -3,7 +3,7 @@
 Manifests and published outputs must cross a link in any case, so they go at once. INPUT packs that only
 this site reads go only if they lie on the frontier of a *target* set of patch blocks. While the links keep
 up, that is all the sealed ones. Otherwise it is chosen for a short frontier, and may include unfinished ones.
-One missing receipt can block the whole target, so an overdue offer is *hedged*: the third site gets it too.
+One missing receipt can block the whole target, so an overdue offer is *hedged*: a third site gets it too.
 A block that is *stuck* even then leaves the target, with the patch blocks that read it.
 """
 
@@ -91,7 +91,10 @@ class CheckpointPlanner:
         """R6: the ledger refuses the receipts of `sites`, so their blocks are offered again."""
         if sites != self._fenced_sites:
             self._fenced_sites = sites
-            self._receipts = {block: item for block, item in self._receipts.items() if item.site not in sites}
+            void_sites = sites - {self.campaign.site}  # Its own are never offered again.
+            self._receipts = {
+                block: item for block, item in self._receipts.items() if item.site not in void_sites
+            }
             self._mark_dirty(self._seals)
 
     def record_traffic(self, site: str, received_bytes: int, reported_at: float) -> None:
@@ -128,6 +131,8 @@ class CheckpointPlanner:
 
     def select_checkpoint(self) -> list[CheckpointBlock]:
         self._follow_campaign()
+        if self.campaign.ledger.spec.required_site_count == 1 and self.campaign.site in self._fenced_sites:
+            return []  # The ledger would refuse its own receipts.
         schemas, final_schema = self.campaign.state.schemas, self.campaign.ledger.catalog_schema
         candidates = {
             block: CheckpointBlock(self._seals[block], receipt, schemas.get_digest(block, final_schema))
@@ -171,6 +176,8 @@ class CheckpointPlanner:
                     table.pop(block, None)
                 if block in seals:
                     self._seals[block] = seal = seals[block]
+                    if ledger.spec.required_site_count == 1:  # R25.5
+                        self._receipts[block] = Receipt(seal, self.campaign.site, has_inputs=True)
                     self._required_bytes += Offer(seal, with_inputs=False).size
                     self._border_bytes += seal.input_bytes * (len(ledger.graph.readers[block]) > 1)
             self._mark_dirty((*ledger.graph.inputs[block], block))
@@ -287,7 +294,7 @@ class CheckpointPlanner:
         """Return a handoff of `offer` to one of `sites`, if a link has capacity for it."""
         is_windowed = offer.with_inputs and not receivers
         if handoffs := self._handoffs.get(offer):
-            site, is_windowed = _find_other_site(sites, handoffs[0].site), True
+            site, is_windowed = self._choose_other_site(sites, handoffs[0].site), True
         else:
             failure = self._failures.get(offer.seal.manifest.block)
             if failure and failure.failed_at - failure.started_at > MIN_OVERDUE_AGE_S:
@@ -297,7 +304,7 @@ class CheckpointPlanner:
             link = self._links[site]
             if link.overdue_bytes and not link.has_capacity(now, is_windowed=is_windowed):
                 # Overdue handoffs may never release their capacity.
-                site, is_windowed = _find_other_site(sites, site), True
+                site, is_windowed = self._choose_other_site(sites, site), True
         if site is None or not self._links[site].has_capacity(now, is_windowed=is_windowed):
             return []
         handoff = Handoff(offer, site, is_windowed, now)
@@ -313,12 +320,18 @@ class CheckpointPlanner:
             return partner.site
         return min(sites, key=lambda site: (site in self.low_space_sites, self._links[site].offered_bytes))
 
+    def _choose_other_site(self, sites: Sequence[str], excluded_site: str) -> str | None:
+        def get_rank(site: str) -> tuple[int, bool, int]:
+            return (
+                self._links[site].overdue_bytes,
+                site in self.low_space_sites,
+                self._links[site].offered_bytes,
+            )
+
+        return min((site for site in sites if site != excluded_site), key=get_rank, default=None)
+
     def _remove_handoff(self, handoff: Handoff) -> None:
         self._handoffs[handoff.offer].remove(handoff)
         if not self._handoffs[handoff.offer]:
             del self._handoffs[handoff.offer]
         self._links[handoff.site].remove_handoff(handoff)
-
-
-def _find_other_site(sites: Sequence[str], excluded_site: str) -> str | None:
-    return next((site for site in sites if site != excluded_site), None)

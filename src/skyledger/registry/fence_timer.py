@@ -6,14 +6,14 @@ MAX_OBSERVATION_GAP_S = 2.0
 
 
 class FenceTimer:
-    """Pauses while the third site does not answer, because this site may then be the isolated one."""
+    """Pauses while no third site answers, because this site may then be the isolated one."""
 
     def __init__(self, silent_s: float) -> None:
         self.silent_s = silent_s
         self._observed_at = -math.inf
 
     def record_observation(self, report_age_s: float, now: float) -> None:
-        """Call for each reply of the third site, with the age of its report from the measured site."""
+        """Call for each reply of a third site, with the age of its report from the measured site."""
         if now - self._observed_at <= MAX_OBSERVATION_GAP_S:
             self.silent_s += now - self._observed_at
         self._observed_at = now

@@ -49,7 +49,7 @@ class RegistryServer:
         network: Network,
         group: RaftGroup[work.CompletionResult | None],
         machine: RegistryMachine,
-        ledger_replica: LedgerMachine,
+        ledger_replica: LedgerMachine | None,
         spool: RowSpool,
         check_site_state: Callable[[], Awaitable[bool]],
     ) -> None:

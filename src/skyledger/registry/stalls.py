@@ -5,7 +5,6 @@ from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from skyledger.ledger.replicas import REQUIRED_SITES
 from skyledger.protocol.operator import SiteStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import Activity, RunningLease
@@ -157,9 +156,9 @@ def _find_missing_receivers(status: Status) -> Iterator[_Condition]:
     """R6: a fenced site gives the ledger its quorum, but no receipt. An automatic fence ends in time."""
     live_sites = [name for name, site in status.sites.items() if not site.stale]
     fenced_sites = [name for name in live_sites if status.sites[name].fenced]
-    if fenced_sites and len(live_sites) - len(fenced_sites) < REQUIRED_SITES:
+    if fenced_sites and len(live_sites) - len(fenced_sites) < (count := status.required_site_count):
         cause = (
-            f"no result can be accepted, because that needs {REQUIRED_SITES} connected sites without a fence "
+            f"no result can be accepted, because that needs {count} connected sites without a fence "
             f"(fenced: {', '.join(fenced_sites)})"
         )
         remedy = f"run `skyledger site resume {fenced_sites[0]}`"

@@ -36,9 +36,10 @@ class StorePeers:
         self.retry_budget = network.retry_budget
 
     def report_down_sites(self, sites: Collection[str]) -> None:
-        """Use the stores of `sites` last. A file is at two sites, so reads can avoid only one."""
+        """Use the stores of `sites` last, unless they are all of the other sites, which orders nothing."""
+        is_useful = len(sites) < len(self.health) - 1
         for site, health in self.health.items():
-            health.is_reported_down = site in sites and len(sites) == 1
+            health.is_reported_down = site in sites and is_useful
 
     def rank_sites(self, sites: Iterable[str]) -> list[str]:
         """Return `sites` with the healthiest first. This site leads unless it is down or silent."""

@@ -1,4 +1,4 @@
-"""A three-site cluster on one machine, started with the same commands as a deployment."""
+"""A cluster on one machine, started with the same commands as a deployment."""
 
 import asyncio
 import contextlib
@@ -195,7 +195,11 @@ def _build_cluster(
         (fault.site, fault.site) for fault in scenario.faults if fault.action == Action.ISOLATE_NODE
     }
     pairs = [*itertools.combinations(scenario.sites, 2), *sorted(local_pairs)]
-    return ClusterConfig(sites=sites, proxies=tuple(ProxyConfig(pair, allocate_address()) for pair in pairs))
+    return ClusterConfig(
+        sites=sites,
+        proxies=tuple(ProxyConfig(pair, allocate_address()) for pair in pairs),
+        ledger_sites=(scenario.sites[0],) if len(sites) == 2 else None,
+    )
 
 
 def _iterate_worker_cores(scenario: Scenario) -> Iterator[int]:

@@ -149,7 +149,8 @@ class StoreDisk(SimulatedDisk):
 
 
 class FileIndex:
-    def __init__(self, pack_copies: int) -> None:
+    def __init__(self, pack_copies: int, site_count: int = 2) -> None:
+        self.site_count = site_count
         self.pack_copies = pack_copies
         self.disks: dict[str, StoreDisk] = {}
         self.containers: dict[FileRef, bytes] = {}
@@ -189,5 +190,5 @@ class FileIndex:
         return Counter(get_site(name) for name in disks for _ in range(self.disks[name].copy_count))
 
     def is_at_two_sites(self, copy_counts: Counter[str]) -> bool:
-        """Return whether two sites each have `pack_copies` copies."""
-        return sum(count >= self.pack_copies for count in copy_counts.values()) >= 2
+        """Return whether two sites, or the cluster's only one, each have `pack_copies` copies."""
+        return sum(count >= self.pack_copies for count in copy_counts.values()) >= self.site_count

@@ -42,13 +42,16 @@ class Monitor:
     def __init__(self, config: ClusterConfig) -> None:
         members = {site: config.list_nodes(site, Role.REGISTRY) for site in config.sites}
         self.registry_disks = {node: RegistryDisk() for nodes in members.values() for node in nodes}
-        self.ledger_group = GroupChecker(LEDGER_GROUP, self.registry_disks)
+        self.ledger_group = GroupChecker(
+            LEDGER_GROUP,
+            {node: self.registry_disks[node] for node in config.list_registry_nodes(config.voting_sites)},
+        )
         self.registry_groups = {
             site: GroupChecker(REGISTRY_GROUP, {node: self.registry_disks[node] for node in nodes})
             for site, nodes in members.items()
         }
         store_count = min(len(site.stores) for site in config.sites.values())
-        self.files = FileIndex(pack_copies=3 if store_count >= 5 else 2)
+        self.files = FileIndex(pack_copies=3 if store_count >= 5 else 2, site_count=min(2, len(config.sites)))
         self.ledger = LedgerChecker(self.files)
         self.registry = RegistryChecker(self.files, self.ledger, self.files.pack_copies)
         self.spool = SpoolChecker(self.registry_disks, self.ledger)

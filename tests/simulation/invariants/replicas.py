@@ -37,6 +37,6 @@ class ReplicaChecker:
         disks = self._list_serving_disks()
         for file in self._ledger.list_release_files(campaign):
             holders = (disk for disk in disks if file in disk.paths and disk.read_file(disk.paths[file]))
-            if len({get_site(disk.name) for disk in holders}) < 2:
+            if len({get_site(disk.name) for disk in holders}) < campaign.spec.required_site_count:
                 return file
         return None

@@ -9,8 +9,8 @@ from skyledger.deploy.assignment import is_listening, select_hosts
 from skyledger.deploy.backup.trees import list_node_data
 from skyledger.deploy.upgrade import RELEASED_PREPARED_MARKER, needs_stamp
 from skyledger.node.directory import DirectoryLockedError, lock_data_directory
-from skyledger.node.registry import LEDGER_GROUP, REGISTRY_GROUP
-from skyledger.node.stamp import PREPARED_FILE, RESTORE_FILES, STAMP_FILE, decode_stamp
+from skyledger.node.registry import list_groups
+from skyledger.node.stamp import PREPARED_FILE, RESTORE_FILES, STAMP_FILE, decode_stamp, read_file
 from skyledger.protocol.deployment import Stamp
 from skyledger.raft.directory import MARKER, SEGMENT, GroupDirectory
 from skyledger.raft.recovery import scan_log
@@ -74,7 +74,8 @@ def validate_directory(directory: Path, node: Node) -> Stamp | None:
     """Require a directory on which `node` has run, and return its stamp. Those of a5ad806 have none."""
     names = {path.name for path in list_node_data(directory)}
     stamp = read_directory_stamp(directory)
-    groups = (REGISTRY_GROUP, LEDGER_GROUP) if node.role == Role.REGISTRY else ()
+    has_ledger = not (stamp and stamp.follows_ledger)
+    groups = list_groups(has_ledger=has_ledger) if node.role == Role.REGISTRY else ()
     if not names.isdisjoint(RESTORE_FILES):
         problem = "holds an interrupted restore"
     elif not names or not names.isdisjoint((PREPARED_FILE, RELEASED_PREPARED_MARKER)):
@@ -92,7 +93,8 @@ def validate_directory(directory: Path, node: Node) -> Stamp | None:
 
 def verify_logs(disk: Disk, subject: str, remedy: str) -> None:
     """Require that a registry node's logs are intact. First install a finished repair, as a start would."""
-    for group in (REGISTRY_GROUP, LEDGER_GROUP):
+    stamp = decode_stamp(read_file(disk, STAMP_FILE) or b"")
+    for group in list_groups(has_ledger=not (stamp and stamp.follows_ledger)):
         finish_repair(directory := GroupDirectory(disk, group))
         if corruption := scan_log(directory).corruption:
             raise InputError(

@@ -111,9 +111,8 @@ def restore_backup(
                 write_derived_stamp(disk, stamp)
             if node.role == Role.REGISTRY:
                 verify_logs(disk, f"the backup of {node.name}", "use another backup")
-                mark_as_restored(
-                    disk, cluster.get_incarnation(node.name), rolls_back_ledger=rolls_back_ledger
-                )
+                keeps_ledger = rolls_back_ledger or stamp.follows_ledger
+                mark_as_restored(disk, cluster.get_incarnation(node.name), rolls_back_ledger=keeps_ledger)
                 if options.has_new_identity and not options.rolls_back_ledger:
                     stamps.write_file(disk, ALL_SITES_MARKER, b"")
         if options.has_new_identity:

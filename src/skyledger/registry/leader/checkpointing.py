@@ -54,6 +54,7 @@ class Checkpointer:
             min_interval_s=PLANNING_INTERVAL_S,
         )
         context.run_on_events(self._propose_checkpoint, self._handoff_ended, ledger_changed)
+        block_sealed.add_callback(self._skip_handoff)
         context.run_on_events(
             self._declare_holdings, receipt_added, ledger_changed, min_interval_s=HOLDINGS_INTERVAL_S
         )
@@ -76,6 +77,12 @@ class Checkpointer:
             return "waits for a second site's receipt and a checkpoint"
         readers = ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block)))
         return f"will be accepted with a patch block that reads it ({readers})"
+
+    def _skip_handoff(self) -> None:
+        """R25.5: a lone site's block needs no receipt."""
+        campaign = self._context.machine.latest_campaign
+        if campaign and campaign.ledger.spec.required_site_count == 1:
+            self._handoff_ended.emit()
 
     def _get_planner(self) -> CheckpointPlanner | None:
         campaign = self._context.machine.latest_campaign

@@ -36,7 +36,8 @@ class Controller:
         if context.machine.ledger.site_modes.is_disabled(context.site):
             campaign = context.get_campaign_of_block(manifest.campaign, manifest.block)
             is_input = campaign.has_assigned_reader(manifest.block)
-            if not is_input and all(map(self._can_hold_copies, context.other_sites)):
+            holders = list(filter(self._can_hold_copies, context.other_sites))
+            if not is_input and caller.site in holders and len(holders) > 1:
                 return OfferReply(failure=Availability.UNREACHABLE)
         return await self._receiver.receive_offer(caller, offer)
 

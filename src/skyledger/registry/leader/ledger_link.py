@@ -1,17 +1,33 @@
-"""Copies the ledger into the site's log, and carries the site's commands to the ledger."""
+"""Copies the ledger into the site's log, and carries the site's commands to the ledger.
+
+A voting site copies from the leader's own replica, and any other site from the ledger's leader (R25).
+"""
 
 import asyncio
 import math
 import secrets
 import time
 from collections import deque
+from collections.abc import Iterator
+from functools import partial
 
 from msgspec.structs import replace
 
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.ledger import PROPOSE_COMMAND, READ_SEQUENCE, Command, Decision, LedgerDelta, Proposal
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, ReplyT, RpcError
+from skyledger.protocol.ledger import (
+    CONFIRM_POSITION,
+    PROPOSE_COMMAND,
+    READ_CHANGES,
+    READ_SEQUENCE,
+    Command,
+    Decision,
+    HistoryPosition,
+    LedgerDelta,
+    Proposal,
+)
+from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.registry.entries import split_delta
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.system.clock import get_time, wait_for_event
@@ -25,28 +41,40 @@ MAX_RECENT_READS = 64
 MAX_READ_S = 4.0  # A read takes two round trips between sites.
 COPY_TIMEOUT_S = 2.0
 PROPOSAL_TIMEOUT_S = 15.0
+TRANSFER_TIMEOUT_S = 120.0  # The first delta has every record, and may cross a slow link.
+TRANSFER_LANE = 1
 
 
 class LedgerLink:
-    def __init__(self, context: LeaderContext, replica: LedgerMachine) -> None:
+    def __init__(self, context: LeaderContext, replica: LedgerMachine | None) -> None:
         self._context = context
         self._replica = replica
-        nodes = context.cluster.list_registry_nodes([context.site, *context.other_sites])
-        self._client = LeaderClient(context.network, nodes, fallback=context.node)
+        nodes = context.cluster.list_ledger_nodes(context.site)
+        self._client = LeaderClient(context.network, nodes, fallback=context.node if replica else None)
+        self._divergence: str | None = None  # Why the ledger refused the position of the site's copy.
         self._confirmed_at = float("-inf")
         self._read_durations_s: deque[float] = deque([0.0], maxlen=READ_SAMPLE_COUNT)
         self._recent_reads: deque[tuple[int, float]] = deque(maxlen=MAX_RECENT_READS)  # Sequence and start.
         self._copied = asyncio.Event()
         self.changed: EventSource[()] = EventSource()  # The site's copy has changed, or has become fresh.
+        context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
         delta_applied = self._context.watch_entries(LedgerDelta)
         delta_applied.add_callback(self._copied.set)
         delta_applied.add_callback(self.changed.emit)
-        replica_changed: EventSource[()] = EventSource()
-        self._replica.on_change = replica_changed.emit
-        self._context.run_on_events(self._copy_decisions, replica_changed)
+        if self._replica:
+            replica_changed: EventSource[()] = EventSource()
+            self._replica.on_change = replica_changed.emit
+            self._context.run_on_events(partial(self._copy_decisions, self._replica), replica_changed)
+        else:
+            self._context.run_on_events(self._fetch_decisions)
         self._context.run_on_events(self._renew_confirmation)
+
+    def suggest_member(self, node: str) -> None:
+        """`node` has just reached the ledger's leader, so it can redirect a site that has no member."""
+        if self._replica is None:
+            self._client.fallback = node
 
     @property
     def is_fresh(self) -> bool:
@@ -66,6 +94,8 @@ class LedgerLink:
     async def propose_command(self, command: Command) -> Decision:
         """Return the decision, normally once the site's copy has it. After an error it is unknown (R8)."""
         self._context.gate.admit(command)
+        if self._divergence:
+            raise RpcError(ErrorCode.UNAVAILABLE, self._divergence)
         proposal = Proposal(self._context.site, time.time(), command)
         decision = await self._client.call(PROPOSE_COMMAND, proposal, timeout_s=PROPOSAL_TIMEOUT_S)
         await self._wait_for_copy(decision.sequence)
@@ -85,7 +115,10 @@ class LedgerLink:
         """Return whether the site's copy has caught up with a linearizable read of the ledger."""
         started_at = get_time()
         timeout_s = self._max_age_s if self.is_fresh else MAX_READ_S
-        sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=timeout_s)
+        if self._replica:
+            sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=timeout_s)
+        else:
+            sequence = await self._call_with_position(CONFIRM_POSITION, timeout_s, CONTROL_LANE)
         duration_s = get_time() - started_at
         self._recent_reads.append((sequence, started_at))
         is_confirmed = await self._wait_for_copy(sequence)
@@ -103,16 +136,45 @@ class LedgerLink:
         await attempt_step(self.confirm_copy)
         return CONFIRM_INTERVAL_S
 
-    async def _copy_decisions(self) -> None:
+    async def _copy_decisions(self, replica: LedgerMachine) -> None:
         base_sequence = self._context.machine.ledger.sequence
-        if self._replica.ledger.sequence > base_sequence:
-            # The first delta in a new cluster version switches the site's registry to that version (R14).
-            version = self._replica.cluster_version
+        if replica.ledger.sequence > base_sequence:
             with self._context.network.busy_marker:
-                delta = self._replica.ledger.build_delta(base_sequence)
-                entries = list(split_delta(replace(delta, history_token=secrets.randbits(63)), version))
-            for entry in entries:
-                await self._context.commit_entry(entry, version)
+                delta = replica.ledger.build_delta(base_sequence)
+            await self._commit_delta(delta, replica.cluster_version)
+
+    async def _fetch_decisions(self) -> float:
+        changes = await self._call_with_position(READ_CHANGES, TRANSFER_TIMEOUT_S, TRANSFER_LANE)
+        self._context.network.validator.update_hello(cluster_version=changes.cluster_version)
+        if changes.delta:
+            await self._commit_delta(changes.delta, changes.cluster_version)
+        return 0.0
+
+    async def _commit_delta(self, delta: LedgerDelta, version: int) -> None:
+        """The first delta in a new cluster version switches the site's registry to that version (R14)."""
+        with self._context.network.busy_marker:
+            entries = list(split_delta(replace(delta, history_token=secrets.randbits(63)), version))
+        for entry in entries:
+            await self._context.commit_entry(entry, version)
+
+    async def _call_with_position(
+        self, method: Method[HistoryPosition, ReplyT], timeout_s: float, lane: int
+    ) -> ReplyT:
+        position = self._context.machine.ledger.position
+        try:
+            reply = await self._client.call(method, position, timeout_s=timeout_s, lane=lane)
+        except RpcError as error:
+            if error.code == ErrorCode.REVOKED:
+                self._divergence, self._confirmed_at = str(error), -math.inf
+                self._recent_reads.clear()
+            raise
+        self._divergence = None
+        return reply
+
+    def _find_problems(self) -> Iterator[Problem]:
+        if self._divergence:
+            remedy = "keep every data directory, and see 'Restore several sites' in the runbook"
+            yield Problem(ProblemKind.DIVERGED_LOG, self._divergence, remedy)
 
     async def _wait_for_copy(self, sequence: int, timeout_s: float = COPY_TIMEOUT_S) -> bool:
         deadline = get_time() + timeout_s

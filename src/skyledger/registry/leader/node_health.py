@@ -47,7 +47,7 @@ class NodeHealthMonitor:
         return {
             name: group.follower_lags
             for status in self._statuses.values()
-            for name, group in (("registry", status.registry), ("ledger", status.ledger))
+            for name, group in status.get_groups().items()
             if group.follower_lags
         }
 
@@ -63,7 +63,7 @@ class NodeHealthMonitor:
         self._statuses.pop(node, None)
         if status:
             self._statuses[node], self._last_report_times[node] = status, get_time()
-        if status and status.registry.is_voter and status.ledger.is_voter and not status.is_restoring:
+        if status and all(each.is_voter for each in status.get_groups().values()) and not status.is_restoring:
             self._unready_since.pop(node, None)
             return POLL_INTERVAL_S
         self._unready_since.setdefault(node, get_time())

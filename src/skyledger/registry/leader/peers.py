@@ -20,6 +20,9 @@ POLL_INTERVAL_S = 0.4
 RETRY_DELAY_S = 0.25
 POLL_TIMEOUT_S = 4.0
 PEER_TIMEOUT_S = 2.0  # A site whose latest report is older gets no offers, blocks or calls.
+# With more peers, a site asks only for the reports that it lacks, since all would cost their number squared.
+MAX_FULLY_RELAYED_PEERS = 2
+MAX_DIRECT_REPORT_AGE_S = 1.0
 QUORUM_TIMEOUT_S = 30.0  # If only a site's leader lacks the ledger, it hands over within this time.
 
 
@@ -28,7 +31,10 @@ class Peers:
         self._context = context
         self._link = link
         self._started_at = get_time()
-        self._reports = {site: SiteReport(site) for site in context.other_sites}
+        self._reports = {
+            site: SiteReport(site, is_voter=site in context.cluster.voting_sites)
+            for site in context.other_sites
+        }
         logged_s = context.machine.silent_seconds
         self._fence_timers = {site: FenceTimer(logged_s.get(site, 0)) for site in context.other_sites}
         logged_s = context.machine.no_quorum_seconds
@@ -120,9 +126,11 @@ class Peers:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _poll_node(self, site: str, node: str) -> None:
-        sent_at = get_time()
+        sent_at, omitted_sites = get_time(), self._list_omitted_sites(site)
         try:
-            aged_reports = await self._context.network.call(node, GET_REPORTS, None, timeout_s=POLL_TIMEOUT_S)
+            aged_reports = await self._context.network.call(
+                node, GET_REPORTS, omitted_sites, timeout_s=POLL_TIMEOUT_S
+            )
         except RpcError as error:
             (self._connected_nodes.add if error.is_overload else self._connected_nodes.discard)(node)
             if error.code == ErrorCode.NOT_LEADER and not self.is_live(site):
@@ -130,17 +138,32 @@ class Peers:
             raise
         self._connected_nodes.add(node)
         self._leaders[site], self._answered_at[site] = node, get_time()
+        is_witness = self._hears_ledger_majority(site)
         for aged in aged_reports:
             subject, reported_at = aged.report.site, sent_at - aged.age_s
             if subject in self._reports and self._is_newer(aged.report, reported_at):
                 self._record_report(aged.report, reported_at)
-            if subject in self._reports and subject != site:
+            if subject in self._reports and subject != site and is_witness:
                 self._fence_timers[subject].record_observation(get_time() - reported_at, get_time())
+        if site in self._context.cluster.voting_sites and self._reports[site].ledger_age_s <= PEER_TIMEOUT_S:
+            self._link.suggest_member(node)
         self._unanswered_sites.discard(site)
         if not self._unanswered_sites:
             self._all_sites_answered.set()
         self._update_quorum_timers()
         self.reports_received.emit()
+
+    def _list_omitted_sites(self, polled_site: str) -> list[str]:
+        if len(self._reports) <= MAX_FULLY_RELAYED_PEERS:
+            return []
+        oldest = get_time() - MAX_DIRECT_REPORT_AGE_S
+        return [site for site, time_s in self._answered_at.items() if time_s > oldest and site != polled_site]
+
+    def _hears_ledger_majority(self, answering_site: str) -> bool:
+        """Otherwise this site and its peers may be the ones that are cut off."""
+        voting_sites = self._context.cluster.voting_sites
+        heard_sites = {self._context.site, answering_site, *self.list_live_sites()}
+        return 2 * len(heard_sites.intersection(voting_sites)) > len(voting_sites)
 
     def _update_quorum_timers(self) -> None:
         """They pause while this site has no quorum either, because the whole ledger may then be down."""

@@ -7,13 +7,13 @@ from functools import partial
 
 from skyledger.ledger.exclusion_limits import find_release_problems
 from skyledger.ledger.next_steps import describe_next_step
-from skyledger.ledger.replicas import REQUIRED_SITES
 from skyledger.ledger.rules import list_unaccepted_work
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.ledger import AddHolder, CreateCampaign, Publish, Receipt
 from skyledger.protocol.operator import PublishReply, PublishRequest, SubmitRequest
 from skyledger.protocol.problems import ProblemKind
+from skyledger.protocol.records import REQUIRED_SITE_COUNT
 from skyledger.protocol.release import BuildRequest
 from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
@@ -69,7 +69,10 @@ class Publisher:
         existing = self._context.machine.ledger.campaigns.get(request.spec.name)
         if existing and existing.spec.shares != request.spec.shares:  # The ledger compares plan and policy.
             raise RpcError(ErrorCode.INVALID, f"name: campaign {existing.name!r} exists with other shares")
-        plan = request.spec.plan
+        plan, site_count = request.spec.plan, request.spec.required_site_count
+        if site_count != min(REQUIRED_SITE_COUNT, len(self._context.cluster.sites)):
+            sites = ", ".join(self._context.cluster.sites)
+            raise RpcError(ErrorCode.INVALID, f"the cluster file is outdated; the registry's has {sites}")
         tasks = [
             self._context.start_task(self._confirm_at_site, site, ConfirmRequest([plan], []))
             for site in self._list_reachable_sites()
@@ -77,11 +80,11 @@ class Publisher:
         holder_count = 0
         for task in asyncio.as_completed(tasks):
             holder_count += await task == [Availability.HELD]
-            if holder_count == REQUIRED_SITES:
+            if holder_count == site_count:
                 break
         else:
             raise RpcError(
-                ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {REQUIRED_SITES}"
+                ErrorCode.UNAVAILABLE, f"the plan is at {holder_count} site(s); expected {site_count}"
             )
         decision = await self._link.commit_operator_command(
             CreateCampaign(
@@ -189,7 +192,7 @@ class Publisher:
         return [self._context.site, *self._peers.list_live_sites()]
 
     async def _find_files(self, campaign: SiteCampaign, documents: list[FileRef]) -> AvailabilityBySite:
-        """Ask two reachable sites for each block, its holders first, and the third site where that fails."""
+        """Ask two reachable sites for each block, its holders first, and then one more while that fails."""
         sites = self._list_reachable_sites()
         availability: AvailabilityBySite = defaultdict(dict)
         candidates = {
@@ -219,8 +222,14 @@ class Publisher:
                 partial(send_request, site), requests, min(concurrency, MAX_CONFIRMS_PER_SITE)
             )
 
-        for choice in (slice(REQUIRED_SITES), slice(REQUIRED_SITES, None)):
-            unconfirmed = [seal for seal in candidates if not _is_confirmed(availability[seal.manifest])]
+        site_count = campaign.ledger.spec.required_site_count
+        for choice in (
+            slice(site_count),
+            *(slice(index, index + 1) for index in range(site_count, len(sites))),
+        ):
+            unconfirmed = [
+                seal for seal in candidates if not _is_confirmed(campaign, availability[seal.manifest])
+            ]
             seals = {
                 site: [seal for seal in unconfirmed if site in candidates[seal][choice]] for site in sites
             }
@@ -231,7 +240,7 @@ class Publisher:
         async def ask_degraded_site(site: str) -> None:
             def is_needed(file: FileRef) -> bool:
                 results = availability[file]
-                return results.get(site) == Availability.DEGRADED and not _is_confirmed(results)
+                return results.get(site) == Availability.DEGRADED and not _is_confirmed(campaign, results)
 
             seals = [seal for seal in candidates if is_needed(seal.manifest)]
             await ask_site(site, list(filter(is_needed, documents)), seals, allows_down_stores=True)
@@ -249,7 +258,7 @@ def check_replica_counts(campaign: SiteCampaign, availability: AvailabilityBySit
     """R10: refuse unless this attempt found every file at two sites."""
     reasons, is_permanent = [], False
     for file, results in availability.items():
-        if _is_confirmed(results):
+        if _is_confirmed(campaign, results):
             continue
         record = campaign.ledger.records.get(file.block)
         possible_holders = record.holders if record else campaign.ledger.totals
@@ -260,15 +269,16 @@ def check_replica_counts(campaign: SiteCampaign, availability: AvailabilityBySit
             is_permanent = True
         else:
             answers = ", ".join(f"{site}: {result.name.lower()}" for site, result in sorted(results.items()))
-            reasons.append(f"{file} was not found whole at {REQUIRED_SITES} reachable sites ({answers})")
+            site_count = campaign.ledger.spec.required_site_count
+            reasons.append(f"{file} was not found whole at {site_count} reachable sites ({answers})")
     if reasons:
         subject = "the lost files from a backup of a store" if is_permanent else "those sites or their stores"
         reasons.append(f"next step: restore {subject}, and repeat the command")
     return PublishReply(reasons, is_permanent)
 
 
-def _is_confirmed(results: dict[str, Availability]) -> bool:
-    return list(results.values()).count(Availability.HELD) >= REQUIRED_SITES
+def _is_confirmed(campaign: SiteCampaign, results: dict[str, Availability]) -> bool:
+    return list(results.values()).count(Availability.HELD) >= campaign.ledger.spec.required_site_count
 
 
 def _estimate_read_bytes(seal: Seal) -> int:

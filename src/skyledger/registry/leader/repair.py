@@ -10,7 +10,7 @@ from skyledger.ledger.replicas import find_underreplicated_blocks
 from skyledger.protocol.files import FileKind, FileRef, Seal
 from skyledger.protocol.ledger import Reassign
 from skyledger.protocol.problems import Problem, ProblemKind
-from skyledger.protocol.records import MoveReason
+from skyledger.protocol.records import REQUIRED_SITE_COUNT, MoveReason
 from skyledger.protocol.storage import Availability, BlockFiles, Purpose
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.audit import RepairResult
@@ -22,6 +22,8 @@ from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.replication import BlockReplicator, describe_block_files, describe_loss
 from skyledger.registry.leader.stores import StoreMonitor
+from skyledger.registry.repair_shares import MAX_UNDIVIDED_SITES, RepairShares
+from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
 
 logger = logging.getLogger(__name__)
@@ -44,6 +46,7 @@ class Repairer:
         self._peers = peers
         self._replicator = replicator
         self._monitor = monitor
+        self._shares: dict[str, RepairShares] = {}  # By campaign.
         self._lost_documents: dict[str, list[FileRef]] = {}  # By campaign.
         self._unreadable_blocks: set[tuple[str, int]] = set()  # With the campaign's name.
         self.readability_changed: EventSource[str, int, bool] = EventSource()  # Campaign, block, is_readable.
@@ -63,9 +66,24 @@ class Repairer:
         self._repair_requested.emit()
 
     def find_blocks_to_copy(self, campaign: SiteCampaign) -> BitMap:
-        """Return the accepted blocks that every site which does not hold them should fetch."""
-        excluded_sites = self._context.machine.ledger.out_of_service_sites
-        return find_underreplicated_blocks(campaign.ledger, excluded_sites, self._peers.get_reports())
+        """Return the accepted blocks that this site should fetch unless it holds them.
+
+        A site that joins a lone one copies that site's earlier blocks too (R25.5).
+        """
+        context, reports = self._context, self._peers.get_reports()
+        excluded_sites = context.machine.ledger.out_of_service_sites
+        blocks = find_underreplicated_blocks(campaign.ledger, excluded_sites, reports, REQUIRED_SITE_COUNT)
+        if len(context.cluster.sites) <= MAX_UNDIVIDED_SITES:
+            return blocks
+        if campaign.name not in self._shares:
+            self._shares[campaign.name] = RepairShares(context.site, campaign.graph.block_count)
+        peers = (
+            site for site in self._peers.list_connected_sites() if reports[site].report.capacity.can_hand_off
+        )
+        sites = {context.site, *peers}.difference(excluded_sites)
+        return self._shares[campaign.name].select_blocks(
+            blocks, sites, campaign.ledger.held_blocks, get_time()
+        )
 
     def _describe_lost_documents(self) -> Iterator[Problem]:
         for document in chain.from_iterable(self._lost_documents.values()):

@@ -87,8 +87,9 @@ class Reporter:
         reports = self._peers.get_reports() | {self._context.site: AgedReport(self._report, 0.0)}
         return {site: reports[site] for site in self._context.cluster.sites}
 
-    async def get_reports(self, caller: Identity, _request: None) -> list[AgedReport]:
-        return [aged for site, aged in self.collect_reports().items() if site != caller.site]
+    async def get_reports(self, caller: Identity, omitted_sites: list[str]) -> list[AgedReport]:
+        omitted = {caller.site, *omitted_sites}
+        return [aged for site, aged in self.collect_reports().items() if site not in omitted]
 
     def _build_report(self) -> SiteReport:
         context, campaign = self._context, self._context.machine.latest_campaign
@@ -101,6 +102,7 @@ class Reporter:
                 done_blocks=_list_done_blocks(campaign) if campaign else (),
                 problems=(context.gate.build_problem(),),
                 ledger_age_s=self._link.age_s,
+                is_voter=context.site in context.cluster.voting_sites,
             )
         scheduler = self._dispatcher.scheduler
         exhausted = scheduler.attributor.classify_all_jobs() if scheduler else {}
@@ -128,6 +130,7 @@ class Reporter:
             follower_lags=self._node_health.get_follower_lags(),
             ledger_age_s=self._link.age_s,
             has_store_route=self._store_routes.has_route,
+            is_voter=context.site in context.cluster.voting_sites,
         )
         if campaign is None:
             return report

@@ -37,7 +37,7 @@ from skyledger.registry.leader.triage import TriageHandler
 
 
 class LeaderServices:
-    def __init__(self, context: LeaderContext, ledger_replica: LedgerMachine) -> None:
+    def __init__(self, context: LeaderContext, ledger_replica: LedgerMachine | None) -> None:
         self.context = context
         link = LedgerLink(context, ledger_replica)
         peers = Peers(context, link)

@@ -39,7 +39,8 @@ class StoreRouteMonitor:
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
-        self._context.run_on_events(self._probe_next_store)
+        if self._context.other_sites:
+            self._context.run_on_events(self._probe_next_store)
         for site in self._context.other_sites:
             self._context.run_on_events(partial(self._probe_direct_route, site))
         self._peers.reports_received.add_callback(self._advance_timer)
@@ -95,10 +96,10 @@ class StoreRouteMonitor:
         return await attempt_step(call, store, PROBE_STORES, StoreProbe(store, sorted(targets)))
 
     def _advance_timer(self) -> None:
-        """The fault is this site's only while the other sites' stores reach each other."""
-        others_have_route = all(
-            self._peers.is_connected(site) and aged.report.has_store_route
-            for site, aged in self._peers.get_reports().items()
+        """The fault is this site's only while two other sites' stores reach each other."""
+        reports = self._peers.get_reports()
+        others_have_route = (
+            sum(reports[site].report.has_store_route for site in self._peers.list_connected_sites()) >= 2
         )
         if not others_have_route and not self.is_isolated:
             self._timer.record_report(0.0)

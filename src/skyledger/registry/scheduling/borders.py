@@ -1,7 +1,6 @@
 """The images that each link would still have to carry after some shards change their owner."""
 
 import functools
-import itertools
 from collections.abc import Collection, Mapping
 
 import numpy as np
@@ -11,6 +10,7 @@ from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.mobility import sort_sources
 
 FRONTIER_SHARE = 0.15  # The images that a site's checkpoints would send, per unaccepted job.
+MAX_CACHED_MASK_PAIRS = 4096
 
 ShardMoves = Mapping[str, NDArray[np.intp]]  # By recipient.
 
@@ -19,14 +19,13 @@ class BorderModel:
     """A set of sites is a bit mask. A block must travel from a site that has it to each that reads it."""
 
     def __init__(self, ledger: Campaign, sites: Collection[str], movable_blocks: Collection[int]) -> None:
-        """At least two `sites` can send and receive. `movable_blocks` can run at any site that reads them."""
+        """`sites` can send and receive. `movable_blocks` can run at any site that reads them."""
         graph = self._graph = ledger.graph
         self._sites = sort_sources(ledger, sites)
-        self._link_shares = _tabulate_link_shares(len(sites))
         self._job_counts = np.array(graph.job_counts, np.float64)
         self._holders = np.zeros(graph.block_count, np.intp)
         owners = np.zeros(graph.block_count, np.intp)
-        frontier_loads = (1 - np.eye(len(sites))) * FRONTIER_SHARE / (len(sites) - 1)
+        frontier_loads = (1 - np.eye(len(sites))) * FRONTIER_SHARE / max(1, len(sites) - 1)
         for index, site in enumerate(self._sites):
             owners[np.array(ledger.unaccepted_blocks[site].to_array(), np.intp)] = 1 << index
             self._holders[np.array(ledger.held_blocks[site].to_array(), np.intp)] |= 1 << index
@@ -56,7 +55,9 @@ class BorderModel:
         for block in sorted(blocks, key=self._graph.job_counts.__getitem__, reverse=True):
             readers = reader_sites.item(block)
             if len(indexes := _list_sites(readers & candidates)) > 1:
-                shares = self._link_shares[[1 << index for index in indexes], readers]
+                shares = np.array(
+                    [_compute_link_shares(len(self._sites), 1 << index, readers) for index in indexes]
+                )
                 options = loads + self._job_counts[block] * shares
                 best = int(np.square(options).sum(axis=1).argmin())
                 loads, indexes = options[best], [indexes[best]]
@@ -65,11 +66,18 @@ class BorderModel:
         return owners
 
     def _sum_loads(self, reader_sites: NDArray[np.intp]) -> NDArray[np.float64]:
-        shares = self._link_shares.reshape(-1, len(self._frontier_loads))
-        job_counts = np.bincount(
-            self._holders << len(self._sites) | reader_sites, self._job_counts, len(shares)
+        """A table of all pairs of masks would have 2^32 rows for 16 sites, so it uses those that occur."""
+        site_count, loads = len(self._sites), self._frontier_loads.copy()
+        is_shared = reader_sites & (reader_sites - 1)
+        blocks = np.flatnonzero(np.where(self._holders, reader_sites & ~self._holders, is_shared))
+        pairs, indexes = np.unique(
+            self._holders[blocks] << site_count | reader_sites[blocks], return_inverse=True
         )
-        return np.asarray(job_counts @ shares + self._frontier_loads)
+        for pair, job_count in zip(
+            pairs.tolist(), np.bincount(indexes, self._job_counts[blocks]), strict=True
+        ):
+            loads += job_count * _compute_link_shares(site_count, *divmod(pair, 1 << site_count))
+        return loads
 
     def _find_reader_sites(self, moves: ShardMoves) -> NDArray[np.intp]:
         owners = self._shard_owners.copy()
@@ -84,14 +92,11 @@ def _list_sites(mask: int) -> list[int]:
     return [index for index in range(mask.bit_length()) if mask >> index & 1]
 
 
-@functools.cache
-def _tabulate_link_shares(site_count: int) -> NDArray[np.float64]:
-    """Return each link's share of a block, by the masks of its holders and of its readers' sites."""
-    loads = np.zeros((1 << site_count, 1 << site_count, site_count, site_count))
-    for holders, readers in itertools.product(range(1 << site_count), repeat=2):
-        # A site fetches from the first holder. A block without one may run at any reader's site.
-        for source in (sources := _list_sites(holders)[:1] or _list_sites(readers)):
-            loads[holders, readers, source, _list_sites(readers & ~holders & ~(1 << source))] = 1 / len(
-                sources
-            )
-    return loads.reshape(*loads.shape[:2], -1)
+@functools.lru_cache(MAX_CACHED_MASK_PAIRS)
+def _compute_link_shares(site_count: int, holders: int, readers: int) -> NDArray[np.float64]:
+    """Return each link's share of a block, given the masks of its holders and of its readers' sites."""
+    shares = np.zeros((site_count, site_count))
+    # A site fetches from the first holder. A block without one may run at any reader's site.
+    for source in (sources := _list_sites(holders)[:1] or _list_sites(readers)):
+        shares[source, _list_sites(readers & ~holders & ~(1 << source))] = 1 / len(sources)
+    return shares.ravel()

@@ -92,7 +92,7 @@ class ReassignmentMachine:
         withheld = frozenset(
             self._find_withheld_blocks(event.scheduler, report, now) if event.scheduler else ()
         )
-        can_propose = event.is_ledger_fresh and len(event.reports) > 1
+        can_propose = event.is_ledger_fresh and len(event.reports) >= campaign.ledger.spec.required_site_count
         commands = self._plan_commands(campaign, event, withheld, now) if can_propose else []
         return [WithholdBlocks(withheld), *commands]
 
