@@ -127,7 +127,11 @@ def test_ipv6_address_is_parsed(cluster_path):
 @pytest.mark.parametrize(
     ("old", "new", "expected"),
     [
-        ("[sites.lyra]", "[sites.vega]\nregistry = []\nstores = []\n[sites.lyra]", "expected 3 sites, got 4"),
+        (
+            "[sites.lyra]",
+            "[sites.vega]\nregistry = []\nstores = []\n[sites.lyra]",
+            "sites.vega.registry: expected 3 or 5",
+        ),
         ("northmoor", "north-moor", "sites.north-moor: a site name"),
         ("northmoor", "Lyra", "letter case"),
         ('"127.0.0.1:7000",', "", "sites.lyra.registry: expected 3 or 5"),
