@@ -81,7 +81,7 @@ def test_renewal_reports_a_key_that_it_had_to_create(run_init, tmp_path):
 
 
 def test_repeated_init_completes_an_interrupted_seed(run_init, tmp_path):
-    def fail_midway(disk):
+    def fail_midway(disk, **_options):
         disk.make_directory("registry")
         raise OSError("no space")
 
