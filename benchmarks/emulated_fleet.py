@@ -82,7 +82,7 @@ class EmulatedWorker:
 
     def _build_completion(self, lease: work.Lease, duration_s: float) -> work.Completion:
         stage = self._pipeline.stage_table[bool(lease.inputs)]
-        dtype = get_record_dtype(len(self._pipeline.stages[stage.name].outputs), stage.dimension)
+        dtype = get_record_dtype(self._pipeline, stage)
         records = np.zeros(len(BitMap.deserialize(lease.jobs)), dtype)
         records["attempt"] = lease.attempt
         rows = encode_rows(

@@ -6,13 +6,15 @@ from typing import NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
+from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
 from skyledger.config.scenario import Scenario
 from skyledger.formats.rows_header import DIGEST_BYTES, USAGE_DTYPE, Rows, encode_rows, get_record_dtype
 from skyledger.protocol.files import FileKind, FileRef, hash_manifests
 from skyledger.protocol.work import Completion
-from skyledger.specs.stages import Dimension
 
 OUTPUT_COUNT = 5
+_PIPELINE = resolve_pipeline(PipelineConfig(synthetic=SyntheticPipeline()))
+RECORD_DTYPE = get_record_dtype(_PIPELINE, _PIPELINE.stage_table[0])
 DETECTOR_COUNT = 189
 
 
@@ -23,7 +25,7 @@ class Batch(NamedTuple):
 
 
 def draw_records(batch: Batch, random: np.random.Generator) -> np.ndarray:
-    records = np.empty(len(batch.jobs), get_record_dtype(OUTPUT_COUNT, Dimension.DETECTOR))
+    records = np.empty(len(batch.jobs), RECORD_DTYPE)
     words = random.bit_generator.random_raw((len(records), OUTPUT_COUNT * DIGEST_BYTES // 8))
     records["sha256"] = words.view(f"V{DIGEST_BYTES}")
     records["size"] = random.integers(1, 512, records["size"].shape)

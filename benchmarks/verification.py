@@ -16,7 +16,7 @@ import pyarrow as pa
 from skyledger.config.campaign import load_campaign
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.digests import DIGEST_DTYPE, compute_input_digests
-from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.formats.rows import Outcomes, Provenance, build_completion
 from skyledger.formats.sealing import build_manifest
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
@@ -57,7 +57,9 @@ class ShardFiles:
         for jobs in np.array_split(np.arange(len(images)), len(images) // JOBS_PER_COMPLETION + 1):
             ids = self._plan.exposures.ids[images.exposure_index[jobs]]
             outputs = dict.fromkeys(self._plan.pipeline.image.outputs, build_column([OUTPUT] * len(jobs)))
-            yield Outcomes(jobs, ImageProvenance(ids, images.detector[jobs]), outputs, 1, time.time())
+            yield Outcomes(
+                jobs, Provenance(exposure_id=ids, detector=images.detector[jobs]), outputs, 1, time.time()
+            )
 
     def _run_patch_jobs(self, shard):
         inputs, order = self._expander.expand_shard(shard), self._plan.patch_order
@@ -74,9 +76,7 @@ class ShardFiles:
                 pa.table(columns, ["ra", "dec", "flux", "flux_error", "injected"]), patch, order
             )
             self.schema = leaf.contents
-            provenance = PatchProvenance(
-                patch, counts[job], input_digests[job], leaf.row_count, leaf.schema_id
-            )
+            provenance = Provenance(patch, counts[job], input_digests[job], leaf.row_count, leaf.schema_id)
             outputs = {"coadd": build_column([OUTPUT]), "catalog": build_column([leaf.contents])}
             yield Outcomes([job], provenance, outputs, 1, time.time())
 

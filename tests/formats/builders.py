@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
-from skyledger.formats.rows import ImageProvenance, Outcomes, build_completion
+from skyledger.formats.rows import Outcomes, Provenance, build_completion
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.storage import SealRequest
 from tests.stages import IMAGE_STAGE, PATCH_STAGE
@@ -25,7 +25,7 @@ def make_outcomes(jobs: Sequence[int], worker: str = "a", **overrides) -> Outcom
     job_array = np.array(jobs, np.int64)
     fields = {
         "jobs": job_array,
-        "provenance": ImageProvenance(1000 + job_array // 3, job_array % 3),
+        "provenance": Provenance(exposure_id=1000 + job_array // 3, detector=job_array % 3),
         "outputs": {
             name: pa.array([make_output(name, job, worker) for job in jobs], pa.large_binary())
             for name in PIPELINE.image.outputs
@@ -48,7 +48,7 @@ def complete_outcomes(outcomes: Outcomes, worker: str = "a"):
         slot_seconds=1.0,
         worker=worker,
         pipeline=PIPELINE,
-        stage=IMAGE_STAGE if isinstance(outcomes.provenance, ImageProvenance) else PATCH_STAGE,
+        stage=IMAGE_STAGE if outcomes.provenance.patch is None else PATCH_STAGE,
     )
 
 

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from skyledger.formats.manifest import Manifest, list_packs, read_output_locations
-from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance
+from skyledger.formats.rows import Outcomes, Provenance
 from skyledger.formats.sealing import build_manifest
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, hash_manifests
 from tests.formats.builders import (
@@ -87,8 +87,8 @@ def test_manifest_is_reproducible_and_names_its_origin():
 
 
 def test_string_exposure_ids():
-    first, _ = complete_jobs([2, 0], provenance=ImageProvenance(np.array(["c4d_é", "b"]), 0))
-    second, _ = complete_jobs([1], provenance=ImageProvenance(np.array(["a"], object), 0))
+    first, _ = complete_jobs([2, 0], provenance=Provenance(exposure_id=np.array(["c4d_é", "b"]), detector=0))
+    second, _ = complete_jobs([1], provenance=Provenance(exposure_id=np.array(["a"], object), detector=0))
     _, manifest = build_manifest(make_seal_request(3), [first, second])
     assert [row["exposure_id"] for row in read_rows(manifest)] == ["b", "a", "c4d_é"]
 
@@ -123,7 +123,7 @@ def test_completion_from_other_inputs_is_not_sealed():
 
 def complete_patch_jobs(jobs, row_counts, dropped_row_counts):
     outputs = dict.fromkeys(PIPELINE.patch.outputs, pa.array([b"x"] * len(jobs), pa.large_binary()))
-    provenance = PatchProvenance(jobs, 1, [bytes(32)] * len(jobs), row_counts, 1, dropped_row_counts)
+    provenance = Provenance(jobs, 1, [bytes(32)] * len(jobs), row_counts, 1, dropped_row_counts)
     return complete_outcomes(Outcomes(jobs, provenance, outputs, 1, 1.8e9))[0]
 
 

@@ -13,7 +13,7 @@ from pyroaring import BitMap
 
 from skyledger.formats.digests import DIGEST_DTYPE, compute_input_digests
 from skyledger.formats.manifest import read_output_locations
-from skyledger.formats.rows import ImageProvenance
+from skyledger.formats.rows import Provenance
 from skyledger.formats.rows_header import decode_rows, encode_rows, validate_completion
 from skyledger.formats.sealing import build_manifest
 from skyledger.protocol.files import FileKind
@@ -105,7 +105,7 @@ def test_malformed_completion_is_rejected(changes, message):
 @settings(max_examples=400, deadline=None, database=None)
 @given(st.sampled_from(["rows", "jobs"]), st.integers(0, 700), st.integers(1, 255))
 def test_corrupted_completion_is_rejected_or_seals(field, index, mask):
-    provenance = ImageProvenance(np.array(["a", "b", "a"]), 0)
+    provenance = Provenance(exposure_id=np.array(["a", "b", "a"]), detector=0)
     completion, _ = complete_jobs([0, 2, 5], provenance=provenance, exclusions={2: "cloud"})
     data = bytearray(getattr(completion, field))
     data[index % len(data)] ^= mask

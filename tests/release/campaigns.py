@@ -18,7 +18,7 @@ from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresCon
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
 from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
-from skyledger.formats.rows import ImageProvenance, Outcomes, PatchProvenance, build_completion
+from skyledger.formats.rows import Outcomes, Provenance, build_completion
 from skyledger.formats.sealing import build_manifest
 from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.ledger.campaign import Campaign
@@ -227,7 +227,12 @@ class FakeCampaign:
             np.flatnonzero(self.is_excluded_image(ids, jobs.detector)), "dead amplifier"
         )
         return Outcomes(
-            np.arange(len(jobs)), ImageProvenance(ids, jobs.detector), outputs, 1, 1.8e9, exclusions
+            np.arange(len(jobs)),
+            Provenance(exposure_id=ids, detector=jobs.detector),
+            outputs,
+            1,
+            1.8e9,
+            exclusions,
         )
 
     def make_patch_outcomes(self, shard: int) -> Outcomes:
@@ -253,7 +258,7 @@ class FakeCampaign:
             "coadd": pa.array([make_coadd(patch) for patch in patches], pa.large_binary()),
             "catalog": pa.array(contents, pa.large_binary()),
         }
-        provenance = PatchProvenance(patches, input_counts, input_digests, *leaf_columns)
+        provenance = Provenance(patches, input_counts, input_digests, *leaf_columns)
         return Outcomes(np.arange(len(patches)), provenance, outputs, 1, 1.8e9, exclusions)
 
     def _accept_block(self, block: int) -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig, SkyConfig
 from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.columns import build_binary_array
-from skyledger.formats.rows import PatchProvenance
+from skyledger.formats.rows import Provenance
 from skyledger.pipeline import PatchBatch
 from skyledger.plan.builder import build_plan
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
@@ -80,7 +80,7 @@ class SurveyCampaign(FakeCampaign):
         results = converter.convert_job_results(np.arange(len(jobs)), list(map(self._build_outputs, jobs)))
         assert not results.failures
         leaves = list(results.leaves.values())
-        provenance = PatchProvenance(
+        provenance = Provenance(
             patches,
             outcomes.provenance.input_count,
             outcomes.provenance.input_digest,

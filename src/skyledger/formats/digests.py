@@ -1,7 +1,7 @@
 """SHA-256 over columns. A column of digests is a numpy array of `DIGEST_DTYPE`."""
 
 import io
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from hashlib import sha256
 from itertools import pairwise
 
@@ -50,6 +50,20 @@ def compute_input_digests(
         input_counts.append(len(inputs))
         input_digests.append(sha256(table.take(inputs, axis=0).tobytes()).digest())
     return np.array(input_counts, np.int64), np.frombuffer(b"".join(input_digests), DIGEST_DTYPE)
+
+
+def combine_input_digests(
+    sources: Sequence[tuple[NDArray[np.int64], Digests]],
+) -> tuple[NDArray[np.int64], Digests]:
+    """Combine the results of `compute_input_digests` for each of a stage's `sources`, in that order.
+
+    A result of length 1 stands for every job, so an input that all jobs share is hashed once.
+    """
+    if len(sources) == 1:
+        return sources[0]
+    counts = np.sum(np.broadcast_arrays(*(counts for counts, _ in sources)), axis=0)
+    data = np.stack(np.broadcast_arrays(*(digests for _, digests in sources)), axis=1).tobytes()
+    return counts, hash_ranges(memoryview(data), np.arange(len(counts) + 1) * len(sources) * DIGEST_BYTES)
 
 
 def hash_input_keys(inputs: ShardInputs, keys: IntArray, is_excluded: NDArray[np.bool_]) -> Digests:

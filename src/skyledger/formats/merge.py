@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from skyledger.config.redaction import redact_credentials
-from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.rows_header import (
     TABLE_LEAF_DTYPE,
     USAGE_DTYPE,
@@ -18,6 +17,7 @@ from skyledger.formats.rows_header import (
     decode_rows,
     get_output_kinds,
     get_record_dtype,
+    list_leaf_tables,
 )
 from skyledger.protocol.files import ExternalFile, FileKind, FileRef, hash_manifests
 from skyledger.protocol.storage import SealRequest
@@ -38,11 +38,11 @@ class MergedRows:
     packs: list[FileRef]  # The packs that hold at least one byte of a winning outcome.
     pack_index: dict[FileKind, NDArray[np.int32]]  # NO_PACK if the job has no bytes of that kind.
     offsets: dict[str, NDArray[np.int64]]  # In the pack, by output name.
-    dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty for an image block.
+    dropped_row_counts: NDArray[np.int64]  # UNKNOWN_COUNT for rows of version 1. Empty without a catalog.
     usage: Records
     table_leaves: dict[str, Records]  # For each of the stage's `tables`.
     external_inputs: list[dict[str, ExternalFile]]  # Empty if no job has any.
-    table_summaries: dict[str, list[TableSummary | None]]  # By table. Empty for an image block.
+    table_summaries: dict[str, list[TableSummary | None]]  # For each of `list_leaf_tables`.
 
 
 def merge_completions(request: SealRequest, completions: Sequence[Completion]) -> MergedRows:
@@ -56,7 +56,7 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
     job_counts = [len(jobs) for jobs in job_arrays]
     source_index = np.repeat(np.arange(len(sources), dtype=np.int32), job_counts)[winners]
 
-    dtype = get_record_dtype(len(kinds), request.stage.dimension)
+    dtype = get_record_dtype(request.pipeline, request.stage)
     # Reused jobs get placeholders, which `reused_rows` replaces.
     record_buffers = [
         rows.records or bytes(job_count * dtype.itemsize)
@@ -114,13 +114,13 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         ]
         external_inputs = [files[index] for index in winners.tolist()]
     table_summaries = {}
-    if request.stage.has_catalog:
+    if leaf_tables := list_leaf_tables(request.pipeline, request.stage):
         summaries = [
             item
             for rows, job_count in zip(sources, job_counts, strict=True)
             for item in rows.table_summaries or [()] * job_count
         ]
-        for index, name in enumerate((CATALOG_OUTPUT, *tables)):
+        for index, name in enumerate(leaf_tables):
             table_summaries[name] = [
                 summaries[winner][index] if summaries[winner] and job not in exclusions else None
                 for job, winner in enumerate(winners.tolist())

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from typing import Any
 
 import numpy as np
@@ -18,40 +18,39 @@ from skyledger.formats.rows_header import (
     USAGE_DTYPE,
     Records,
     Rows,
+    SharedInput,
     encode_rows,
     get_output_kinds,
     get_record_dtype,
+    get_string_key,
+    has_shared_input,
 )
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.specs.stages import Dimension, Stage
+from skyledger.specs.stages import Stage
 from skyledger.system.disk import Buffer
 from skyledger.system.text import truncate_text
 
 
 @dataclass(frozen=True, slots=True)
-class ImageProvenance:
-    exposure_id: NDArray[Any]  # Integers, or strings of any numpy string or object dtype.
-    detector: ArrayLike
+class Provenance:
+    """A stage uses the key columns of its dimension, and the fields for inputs and tables that it has."""
 
-
-@dataclass(frozen=True, slots=True)
-class PatchProvenance:
-    patch: ArrayLike
-    input_count: ArrayLike  # With `input_digest`, from `digests.compute_input_digests`.
-    input_digest: Digests | Sequence[bytes]
-    catalog_row_count: ArrayLike  # `Leaf.row_count`; 0 for a job without a catalog.
-    catalog_schema_id: ArrayLike  # `Leaf.schema_id`; 0 for a job without a catalog.
+    patch: ArrayLike | None = None
+    input_count: ArrayLike = 0  # With `input_digest`, from `formats.digests`.
+    input_digest: Digests | Sequence[bytes] | None = None
+    catalog_row_count: ArrayLike = 0  # `Leaf.row_count`; 0 for a job without a catalog.
+    catalog_schema_id: ArrayLike = 0  # `Leaf.schema_id`; 0 for a job without a catalog.
     dropped_row_count: ArrayLike = 0  # `Leaf.dropped_row_count`
     table_leaves: NDArray[np.int64] | None = None  # See `Rows.table_leaves`.
     table_summaries: NDArray[np.object_] | None = None  # See `Rows.table_summaries`.
+    exposure_id: NDArray[Any] | None = None  # Integers, or strings of any numpy string or object dtype.
+    detector: ArrayLike | None = None
+    band: NDArray[Any] | None = None  # Strings.
 
 
-PROVENANCE_TYPES: dict[Dimension, type[ImageProvenance | PatchProvenance]] = {
-    Dimension.DETECTOR: ImageProvenance,
-    Dimension.PATCH: PatchProvenance,
-}
+_PROVENANCE_FIELDS = frozenset(item.name for item in fields(Provenance))
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,7 +58,7 @@ class Outcomes:
     """Parallel columns for distinct jobs of one block, in any order. A scalar applies to every job."""
 
     jobs: ArrayLike
-    provenance: ImageProvenance | PatchProvenance
+    provenance: Provenance
     outputs: Mapping[str, pa.LargeBinaryArray]  # An excluded job's values are ignored.
     attempt: ArrayLike
     finished_at: ArrayLike  # Unix seconds.
@@ -88,8 +87,8 @@ def build_completion(
     jobs = np.asarray(outcomes.jobs, np.uint32)
     encoded_jobs = encode_completion_jobs(jobs)
 
-    records = np.empty(len(jobs), get_record_dtype(len(kinds), stage.dimension))
-    string_ids = _fill_provenance(records, outcomes)
+    records = np.empty(len(jobs), get_record_dtype(pipeline, stage))
+    string_ids = _fill_provenance(records, outcomes, stage)
     order, selection = jobs.argsort(kind="stable"), None
     if outcomes.exclusions or (jobs[1:] < jobs[:-1]).any():
         records = records.take(order)
@@ -120,13 +119,13 @@ def build_completion(
     exclusions = {
         int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
     }
-    dropped_row_counts, table_leaves, table_summaries = [], b"", []
-    if isinstance(provenance := outcomes.provenance, PatchProvenance):
+    provenance, dropped_row_counts, table_leaves, table_summaries = outcomes.provenance, [], b"", []
+    if stage.has_catalog:
         dropped_row_counts = np.broadcast_to(provenance.dropped_row_count, len(jobs))[order].tolist()
-        if provenance.table_leaves is not None:
-            table_leaves = provenance.table_leaves[order].astype("<i8").tobytes()
-        if provenance.table_summaries is not None:
-            table_summaries = list(provenance.table_summaries[order])
+    if provenance.table_leaves is not None:
+        table_leaves = provenance.table_leaves[order].astype("<i8").tobytes()
+    if provenance.table_summaries is not None:
+        table_summaries = list(provenance.table_summaries[order])
     usage = np.empty(len(jobs), USAGE_DTYPE)
     usage["duration_s"], usage["peak_memory_mib"] = outcomes.duration_s, outcomes.peak_memory_mib
     rows = Rows(
@@ -141,6 +140,7 @@ def build_completion(
         external_inputs=[] if outcomes.external_inputs is None else list(outcomes.external_inputs[order]),
         environment_digest=environment_digest,
         table_summaries=table_summaries,
+        shared_input=_get_shared_input(provenance) if has_shared_input(pipeline, stage) else None,
     )
     files = [file for file, _ in packs]
     completion = Completion(
@@ -167,21 +167,21 @@ def encode_completion_jobs(jobs: NDArray[np.uint32]) -> bytes:
     return bitmap.serialize()
 
 
-def _fill_provenance(records: Records, outcomes: Outcomes) -> list[str]:
+def _fill_provenance(records: Records, outcomes: Outcomes, stage: Stage) -> list[str]:
     """Set every field of `records` that does not describe an output, and return `Rows.string_ids`."""
-    provenance = outcomes.provenance
     records["attempt"] = outcomes.attempt
     records["finished_at"] = outcomes.finished_at
-    if isinstance(provenance, PatchProvenance):
-        records["patch"] = provenance.patch
-        records["input_count"] = provenance.input_count
-        records["input_digest"] = provenance.input_digest
-        records["catalog_row_count"] = provenance.catalog_row_count
-        records["catalog_schema_id"] = provenance.catalog_schema_id
-        return []
-    records["detector"] = provenance.detector
-    if provenance.exposure_id.dtype.kind in "iu":
-        records["exposure_id"] = provenance.exposure_id
-        return []
-    string_ids, records["exposure_id"] = np.unique(provenance.exposure_id, return_inverse=True)
+    string_ids, string_key = [], get_string_key(stage.dimension)
+    for name in _PROVENANCE_FIELDS.intersection(records.dtype.names or ()):
+        if (values := getattr(outcomes.provenance, name)) is None:
+            raise ValueError(f"the provenance of stage {stage.name} lacks {name}")
+        if name == string_key and np.asarray(values).dtype.kind not in "iu":
+            string_ids, values = np.unique(values, return_inverse=True)
+        records[name] = values
     return list(map(str, string_ids))
+
+
+def _get_shared_input(provenance: Provenance) -> SharedInput:
+    if provenance.input_digest is None:
+        raise ValueError("the provenance lacks input_digest")
+    return SharedInput(np.asarray(provenance.input_count).item(0), bytes(provenance.input_digest[0]))

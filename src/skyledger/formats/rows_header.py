@@ -31,15 +31,9 @@ Records = NDArray[np.void]
 USAGE_DTYPE = np.dtype([("duration_s", "<f4"), ("peak_memory_mib", "<i4")])  # 0 means not measured.
 TABLE_LEAF_DTYPE = np.dtype([("row_count", "<i8"), ("schema_id", "<i8")])
 
-_DETECTOR_FIELDS = (("exposure_id", "<i8"), ("detector", "<i2"))
-_PATCH_FIELDS = (
-    ("patch", "<i8"),
-    ("input_count", "<u4"),
-    ("input_digest", f"V{DIGEST_BYTES}"),
-    ("catalog_row_count", "<u4"),
-    ("catalog_schema_id", "<i8"),
-)
-_DIMENSION_FIELDS = {Dimension.DETECTOR: _DETECTOR_FIELDS, Dimension.PATCH: _PATCH_FIELDS}
+_KEY_TYPES = {"exposure_id": "<i8", "detector": "<i2", "patch": "<i8", "band": "<i2"}
+_INPUT_FIELDS = (("input_count", "<u4"), ("input_digest", f"V{DIGEST_BYTES}"))
+_CATALOG_FIELDS = (("catalog_row_count", "<u4"), ("catalog_schema_id", "<i8"))
 
 
 class PositionFault(enum.IntEnum):
@@ -73,13 +67,20 @@ class TableSummary(Message, frozen=True):
     position_sample: Annotated[bytes | None, AddedIn(5)] = None
 
 
+class SharedInput(Message, frozen=True):
+    """The `input_count` and `input_digest` of every job, in a stage that reads only survey stages."""
+
+    count: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+    digest: Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
+
+
 class Rows(Message, frozen=True):
     worker: str
     pipeline_version: str
-    string_ids: list[str]  # If not empty, each record's `exposure_id` is an index into this list.
+    string_ids: list[str]  # If not empty, each record's `get_string_key` is an index into this list.
     exclusions: dict[int, Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]]  # Reasons by job.
     records: memoryview  # One `get_record_dtype` item for each job, in ascending job order.
-    # Parallel to `records`. Empty for image jobs, and in version 1, which did not count them.
+    # Parallel to `records`. Empty without a catalog, and in version 1, which did not count them.
     dropped_row_counts: Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], AddedIn(2)] = []
     usage: Annotated[bytes, AddedIn(2)] = b""  # One `USAGE_DTYPE` item for each record. Empty in version 1.
     # For each record and each of the stage's `tables`, one `TABLE_LEAF_DTYPE` item. Empty means all zeros.
@@ -87,21 +88,48 @@ class Rows(Message, frozen=True):
     # Parallel to `records`, by name. Empty if the stage declares none.
     external_inputs: Annotated[list[dict[str, ExternalFile]], AddedIn(2)] = []
     environment_digest: Annotated[str, msgspec.Meta(max_length=64), AddedIn(3)] = ""  # Empty if no job ran.
-    # Parallel to `records`: for the catalog and each of `tables`, or for none. Empty for image jobs.
+    # Parallel to `records`: for each of `list_leaf_tables`, or for none. Empty if there is no such table.
     table_summaries: Annotated[list[tuple[TableSummary, ...]], AddedIn(4)] = []
+    shared_input: Annotated[SharedInput | None, AddedIn(5)] = None  # See `has_shared_input`.
 
 
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
 
 
+def has_shared_input(pipeline: PipelineSpec, stage: Stage) -> bool:
+    """Return whether all jobs of `stage` read the same inputs, so that no record describes them."""
+    dimensions = {pipeline.get_stage(name).dimension for name in stage.sources}
+    return dimensions == {Dimension.SURVEY}
+
+
+def get_string_key(dimension: Dimension) -> str | None:
+    """Return the key column that may index `Rows.string_ids`. No dimension has two."""
+    return next((name for name in ("exposure_id", "band") if name in dimension.key_columns), None)
+
+
+def list_leaf_tables(pipeline: PipelineSpec, stage: Stage) -> tuple[str, ...]:
+    """Return the outputs of which a job has a `TableSummary`."""
+    return ("catalog",) * stage.has_catalog + pipeline.stages[stage.name].tables
+
+
+def get_record_dtype(pipeline: PipelineSpec, stage: Stage) -> np.dtype[np.void]:
+    has_inputs = bool(stage.sources) and not has_shared_input(pipeline, stage)
+    output_count = len(pipeline.stages[stage.name].outputs)
+    return _build_record_dtype(output_count, stage.dimension, has_inputs, stage.has_catalog)
+
+
 @functools.cache
-def get_record_dtype(output_count: int, dimension: Dimension) -> np.dtype[np.void]:
+def _build_record_dtype(
+    output_count: int, dimension: Dimension, has_inputs: bool, has_catalog: bool
+) -> np.dtype[np.void]:
     return np.dtype(
         [
             ("sha256", f"V{DIGEST_BYTES}", (output_count,)),
             ("size", "<u4", (output_count,)),
             ("finished_at", "<f8"),
-            *_DIMENSION_FIELDS[dimension],
+            *((name, _KEY_TYPES[name]) for name in dimension.key_columns),
+            *_INPUT_FIELDS * has_inputs,
+            *_CATALOG_FIELDS * has_catalog,
             ("attempt", "<u2"),
         ]
     )
@@ -145,11 +173,15 @@ def validate_completion(
         return jobs
     rows = decode_rows(completion.rows)
     kinds = get_output_kinds(pipeline, stage)
-    dtype = get_record_dtype(len(kinds), stage.dimension)
+    dtype = get_record_dtype(pipeline, stage)
     if len(rows.records) != len(jobs) * dtype.itemsize:
         raise ValueError(f"records have {len(rows.records)} bytes; expected {len(jobs)} x {dtype.itemsize}")
     if not all(0 <= job < job_count and job in jobs for job in rows.exclusions):
         raise ValueError("exclusions name a job that is not in the completion")
+    if rows.exclusions and stage.dimension is Dimension.SURVEY:
+        raise ValueError(f"stage {stage.name} has the dimension survey, so its job cannot be excluded")
+    if (rows.shared_input is not None) != has_shared_input(pipeline, stage):
+        raise ValueError("shared_input must be set if and only if the stage reads only survey stages")
     if not rows.exclusions.keys() >= set(completion.excluded_jobs):
         raise ValueError("excluded_jobs names a job that the rows do not exclude")
     if len(rows.dropped_row_counts) not in (0, len(jobs)):
@@ -160,17 +192,14 @@ def validate_completion(
     table_leaf_bytes = len(jobs) * table_count * TABLE_LEAF_DTYPE.itemsize
     if len(rows.table_leaves) not in (0, table_leaf_bytes):
         raise ValueError(f"table_leaves has {len(rows.table_leaves)} bytes; expected {table_leaf_bytes}")
-    summary_counts = set(map(len, rows.table_summaries)) - {0, 1 + table_count}
-    if summary_counts or len(rows.table_summaries) not in (0, len(jobs) * stage.has_catalog):
-        raise ValueError("table_summaries does not have one item for each patch job and table")
+    leaf_count = len(list_leaf_tables(pipeline, stage))
+    summary_counts = set(map(len, rows.table_summaries)) - {0, leaf_count}
+    if summary_counts or len(rows.table_summaries) not in (0, len(jobs) if leaf_count else 0):
+        raise ValueError("table_summaries does not have one item for each job and table")
     if len(rows.external_inputs) not in (0, len(jobs)):
         raise ValueError(f"external_inputs has {len(rows.external_inputs)} items; expected {len(jobs)}")
     records = np.frombuffer(rows.records, dtype)
-    if rows.string_ids and (
-        "exposure_id" not in stage.dimension.key_columns
-        or records["exposure_id"].view("<u8").max() >= len(rows.string_ids)
-    ):
-        raise ValueError(f"records do not index the {len(rows.string_ids)} string_ids")
+    _validate_string_ids(records, rows.string_ids, stage.dimension)
 
     pack_sizes: dict[FileKind, int] = {}
     sizes_by_output = records["size"].T.astype(np.uint64, order="C")  # Contiguous rows sum four times faster.
@@ -191,6 +220,14 @@ def _decode_jobs(data: bytes, job_count: int) -> BitMap:
     if jobs.max() >= job_count:
         raise ValueError(f"job {jobs.max()} is outside a block of {job_count} jobs")
     return jobs
+
+
+def _validate_string_ids(records: Records, string_ids: list[str], dimension: Dimension) -> None:
+    key = get_string_key(dimension)
+    if not string_ids and key != "band":
+        return
+    if key is None or records[key].min() < 0 or records[key].max() >= len(string_ids):
+        raise ValueError(f"records do not index the {len(string_ids)} string_ids")
 
 
 def _validate_software(completion: Completion) -> None:

@@ -12,12 +12,19 @@ from pyroaring import BitMap
 
 from skyledger.config.redaction import redact_credentials
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
+from skyledger.formats.digests import DIGEST_DTYPE
 from skyledger.formats.external import build_external_columns
 from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, RECORDS_KEY, ManifestHeader, format_pack_column
 from skyledger.formats.merge import UNKNOWN_COUNT, MergedRows, merge_completions
 from skyledger.formats.numeric_types import is_numeric
 from skyledger.formats.reused_rows import REUSED_FROM, SourceRows, count_versions, insert_reused_rows
-from skyledger.formats.rows_header import get_output_kinds
+from skyledger.formats.rows_header import (
+    DIGEST_BYTES,
+    SharedInput,
+    get_output_kinds,
+    get_string_key,
+    has_shared_input,
+)
 from skyledger.formats.software import select_named_records
 from skyledger.formats.table_summaries import build_summary_columns
 from skyledger.protocol.codec import serialize_jobs
@@ -41,11 +48,10 @@ def build_manifest(
     is_excluded = np.zeros(request.job_count, np.bool_)
     is_excluded[list(merged.exclusions)] = True
     columns = {
-        **(
-            _build_patch_columns(merged, is_excluded)
-            if request.stage.dimension is Dimension.PATCH
-            else _build_image_columns(merged)
-        ),
+        **_build_key_columns(merged, request.stage.dimension),
+        **_build_input_columns(request, merged),
+        **(_build_catalog_columns(merged, is_excluded) if request.stage.has_catalog else {}),
+        **_build_table_columns(merged, is_excluded),
         **_build_outcome_columns(request, merged, is_excluded),
         **_build_output_columns(merged, is_excluded),
         **build_external_columns(merged.external_inputs),
@@ -68,7 +74,7 @@ def build_manifest(
         pack_origins=origins,
     )
     records = select_named_records(table, [file for item in completions for file in item.list_records()])
-    contents = _write_parquet(table, header, records)
+    contents = _write_parquet(table, header, records, has_shared_input(request.pipeline, request.stage))
     digest = hashlib.sha256(contents).digest()
     requests = [(BitMap.deserialize(jobs), redact_credentials(reason)) for jobs, reason in request.exclusions]
     seal = Seal(
@@ -121,31 +127,47 @@ def _summarize_dropped_rows(table: pa.Table) -> DroppedRows:
     return DroppedRows(int(counts[is_known].sum()), int(is_emptied.sum()), bool(is_known.all()))
 
 
-def _build_image_columns(merged: MergedRows) -> dict[str, pa.Array]:
-    exposure_id = merged.records["exposure_id"]
-    detector = convert_to_arrow(merged.records["detector"])
+def _build_key_columns(merged: MergedRows, dimension: Dimension) -> dict[str, pa.Array]:
+    columns = {name: convert_to_arrow(merged.records[name]) for name in dimension.key_columns}
     string_ids = [string_id for rows in merged.sources for string_id in rows.string_ids]
-    if not string_ids:
-        return {"exposure_id": convert_to_arrow(exposure_id), "detector": detector}
-    id_counts = np.array([len(rows.string_ids) for rows in merged.sources])
-    indexes = exposure_id + (id_counts.cumsum() - id_counts)[merged.source_index]
-    # Completions are validated one by one, so integer and string ids can meet in one block.
-    is_integer = id_counts[merged.source_index] == 0
-    indexes[is_integer] = len(string_ids) + np.arange(is_integer.sum())
-    string_ids.extend(map(str, exposure_id[is_integer]))
-    return {"exposure_id": encode_strings(indexes, string_ids), "detector": detector}
+    if (key := get_string_key(dimension)) == "band" or (key and string_ids):
+        id_counts = np.array([len(rows.string_ids) for rows in merged.sources])
+        indexes = merged.records[key] + (id_counts.cumsum() - id_counts)[merged.source_index]
+        # Completions are validated one by one, so integer and string ids can meet in one block.
+        is_integer = id_counts[merged.source_index] == 0
+        indexes[is_integer] = len(string_ids) + np.arange(is_integer.sum())
+        string_ids.extend(map(str, merged.records[key][is_integer]))
+        columns[key] = encode_strings(indexes, string_ids)
+    return columns
 
 
-def _build_patch_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
+def _build_input_columns(request: SealRequest, merged: MergedRows) -> dict[str, pa.Array]:
+    if not request.stage.sources:
+        return {}
+    if has_shared_input(request.pipeline, request.stage):
+        # A completion of reused jobs has none, and its rows are replaced.
+        items = [rows.shared_input or SharedInput(0, bytes(DIGEST_BYTES)) for rows in merged.sources]
+        counts = np.array([item.count for item in items])[merged.source_index]
+        digests = np.frombuffer(b"".join(item.digest for item in items), DIGEST_DTYPE)[merged.source_index]
+    else:
+        counts, digests = merged.records["input_count"], merged.records["input_digest"]
+    return {
+        "input_count": convert_to_arrow(counts.astype(np.int64)),
+        "input_digest": convert_to_arrow(digests),
+    }
+
+
+def _build_catalog_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
     records, dropped_row_counts = merged.records, merged.dropped_row_counts
-    columns = {
-        "patch": convert_to_arrow(records["patch"]),
-        "input_count": convert_to_arrow(records["input_count"].astype(np.int64)),
-        "input_digest": convert_to_arrow(records["input_digest"]),
+    return {
         "catalog_row_count": convert_to_arrow(records["catalog_row_count"].astype(np.int64) * ~is_excluded),
         "catalog_schema_id": convert_to_arrow(records["catalog_schema_id"]),
         "dropped_row_count": convert_to_arrow(dropped_row_counts, dropped_row_counts == UNKNOWN_COUNT),
     }
+
+
+def _build_table_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) -> dict[str, pa.Array]:
+    columns = {}
     for name, leaves in merged.table_leaves.items():
         columns[f"{name}_row_count"] = convert_to_arrow(leaves["row_count"] * ~is_excluded)
         columns[f"{name}_schema_id"] = convert_to_arrow(leaves["schema_id"])
@@ -191,8 +213,12 @@ def _build_output_columns(merged: MergedRows, is_excluded: NDArray[np.bool_]) ->
     return columns
 
 
-def _write_parquet(table: pa.Table, header: ManifestHeader, records: Sequence[FileRef]) -> bytes:
+def _write_parquet(
+    table: pa.Table, header: ManifestHeader, records: Sequence[FileRef], is_input_shared: bool
+) -> bytes:
     strings = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
+    if is_input_shared:
+        strings.append("input_digest")  # One dictionary item replaces 32 bytes for each job.
     # Only plain numbers are readable everywhere (journal/parquet-encodings.md). Digests do not compress.
     numbers = [field.name for field in table.schema if is_numeric(field.type)]
     sink = pa.BufferOutputStream()

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.columns import build_binary_array, convert_to_arrow
-from skyledger.formats.rows import PROVENANCE_TYPES, Outcomes, build_completion
+from skyledger.formats.rows import Outcomes, Provenance, build_completion
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.records import CatalogSchema
@@ -165,7 +165,7 @@ class CompletionBuffer:
             name: columns.pop(name) for name in ("attempt", "finished_at", "duration_s", "peak_memory_mib")
         }
         external_inputs = columns.pop("external_inputs", None)
-        provenance = PROVENANCE_TYPES[lease.stage.dimension](**columns)
+        provenance = Provenance(**columns)
         outputs = {name: _select_values(column, rows) for name, column in merged.outputs.items()}
         excluded = np.flatnonzero(np.isin(rows, list(merged.exclusions)))
         exclusions = {jobs.item(index): merged.exclusions[rows.item(index)] for index in excluded}

@@ -140,7 +140,7 @@ def list_done_jobs(site):
         if isinstance(entry, Completion) and entry.campaign == "dr2" and not verdict.is_revoked:
             campaign = machine.ledger.campaigns["dr2"]
             stage = campaign.graph.get_stage(entry.block)
-            dtype = get_record_dtype(len(campaign.pipeline.stages[stage.name].outputs), stage.dimension)
+            dtype = get_record_dtype(campaign.pipeline, stage)
             if entry.reused:
                 times = [None] * len(BitMap.deserialize(entry.jobs))
             else:

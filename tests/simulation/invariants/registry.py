@@ -42,7 +42,7 @@ def _list_outputs(spec: CampaignSpec, block: int) -> tuple[str, ...]:
 
 def _decode_outcomes(completion: Completion, spec: CampaignSpec) -> dict[int, Outcome]:
     rows, output_count = decode_rows(completion.rows), len(_list_outputs(spec, completion.block))
-    dtype = get_record_dtype(output_count, spec.graph.get_dimension(completion.block))
+    dtype = get_record_dtype(spec.pipeline, spec.graph.get_stage(completion.block))
     digests = np.frombuffer(rows.records, dtype)["sha256"].tolist()
     return {
         job: (None,) * output_count if job in rows.exclusions else tuple(row)
