@@ -77,7 +77,7 @@ async def accept_input_without_its_reader(cluster: SimulatedCluster) -> tuple[Bl
 
 async def explain_missing_input(cluster: SimulatedCluster, reader: BlockRecord) -> explanations.Explanation:
     client = await JobsClient.connect(cluster.operators[LYRA], None)
-    (explanation,) = await explanations.explain_patch_job(client, cluster.plan.graph, reader.block, 0)
+    (explanation,) = await explanations.explain_job(client, cluster.plan.graph, reader.block, 0)
     (missing_input,) = explanation.waits_for
     return missing_input
 

@@ -10,7 +10,7 @@ from pyroaring import BitMap
 
 from skyledger.cli.jobs_output import format_explanations, format_failures, format_logs
 from skyledger.client import triage
-from skyledger.client.explanations import explain_exposure, explain_patch_job
+from skyledger.client.explanations import explain_exposure, explain_job
 from skyledger.client.jobs import ExclusionCounts, JobsClient
 from skyledger.client.lookup import find_image_jobs
 from skyledger.client.operator import OperatorClient
@@ -48,9 +48,7 @@ async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: Simu
     explanations = await explain_exposure(client, build_shared_expander(cluster.plan), exposure_id, 1)
     assert [(item.state, item.detectors, item.job_count) for item in explanations] == [("exhausted", [1], 1)]
     assert "cannot read /raw/1.fits" in explanations[0].detail
-    (patch,) = await explain_patch_job(
-        client, cluster.plan.graph, cluster.plan.graph.readers[first.block][0], 0
-    )
+    (patch,) = await explain_job(client, cluster.plan.graph, cluster.plan.graph.readers[first.block][0], 0)
     assert patch.state == "waiting"
     assert {item.state for item in patch.waits_for} == {"exhausted"}
     assert "cannot read /raw/" in patch.waits_for[0].detail
@@ -84,7 +82,7 @@ async def test_isolated_site_pauses_itself_across_a_failover(cluster: SimulatedC
     leader.lose_power()
     client = await JobsClient.connect(cluster.operators[LYRA], None)
     block = next(item.block for item in (await client.client.get_records()).blocks if item.owner == NORTHMOOR)
-    (explanation,) = await explain_patch_job(client, cluster.plan.graph, block, 0)
+    (explanation,) = await explain_job(client, cluster.plan.graph, block, 0)
     assert explanation.state == "unknown" and "northmoor has been silent" in explanation.detail
     client = await JobsClient.connect(cluster.operators[LYRA], None)
     assert await client.list_failures() == [] and client.silent_sites == [NORTHMOOR]

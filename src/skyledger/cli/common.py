@@ -47,6 +47,11 @@ DetectorOption = Annotated[
     str | None, typer.Option("--detector", help="The name of a detector of --exposure.")
 ]
 PatchOption = Annotated[int | None, typer.Option("--patch", help="A patch's HEALPix index.")]
+BandOption = Annotated[str | None, typer.Option("--band", help="The band of a patch-band job.")]
+StageOption = Annotated[
+    str | None,
+    typer.Option("--stage", help="The job's stage, if several have such a job or it is a survey job."),
+]
 HostOption = Annotated[str, typer.Option(help="Address to listen on. There is no authentication.")]
 AllowedHostsOption = Annotated[
     list[str] | None,

@@ -11,7 +11,9 @@ import typer
 from skyledger.cli import jobs_output
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    BandOption,
     CampaignOption,
+    StageOption,
     ClusterOption,
     DetectorOption,
     ExposureOption,
@@ -23,8 +25,9 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
-from skyledger.client import lookup, triage
-from skyledger.client.explanations import explain_exposure, explain_patch_job
+from skyledger.client import triage
+from skyledger.cli.jobs_get import parse_job_name
+from skyledger.client.explanations import explain_named_jobs
 from skyledger.client.ids_file import read_ids_file
 from skyledger.client.jobs import Jobs, JobsClient, count_jobs, merge_job_sets
 from skyledger.client.listing import list_jobs
@@ -32,12 +35,14 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.client.selection import JobFilter, select_jobs
 from skyledger.plan.expansion import PlanExpander
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
 Exposures = Annotated[list[str] | None, typer.Option("--exposure", help="An exposure id. Repeatable.")]
 Detectors = Annotated[list[str] | None, typer.Option("--detector", help="A detector name. Repeatable.")]
 Bands = Annotated[list[str] | None, typer.Option("--band", help="A band. Repeatable.")]
 Patches = Annotated[list[int] | None, typer.Option("--patch", help="A patch's HEALPix index. Repeatable.")]
+Stages = Annotated[list[str] | None, typer.Option("--stage", help="A stage. Repeatable.")]
 IdsPath = Annotated[
     Path | None,
     typer.Option("--ids-from", help="A file of exposure ids, with or without detectors, or of patches."),
@@ -75,7 +80,9 @@ def show_failures(
 def show_logs(
     exposures: Exposures = None,
     detectors: Detectors = None,
+    bands: Bands = None,
     patches: Patches = None,
+    stages: Stages = None,
     causes: Causes = None,
     limit: Annotated[int, typer.Option(min=1, max=100, help="The number of attempts to show.")] = 3,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
@@ -84,7 +91,7 @@ def show_logs(
     as_json: JsonOption = False,
 ) -> None:
     """Show the message, traceback and kept log of failed jobs' latest attempts."""
-    job_filter = _build_filter(exposures, detectors, None, patches, None)
+    job_filter = _build_filter(exposures, detectors, bands, patches, None, stages)
 
     async def build_answer(client: JobsClient) -> Answer:
         groups = await client.list_failures(causes or ())
@@ -98,22 +105,22 @@ def explain_jobs(
     exposure: ExposureOption = None,
     detector: DetectorOption = None,
     patch: PatchOption = None,
+    band: BandOption = None,
+    stage: StageOption = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
     campaign: CampaignOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the state, owner and epoch of an exposure's jobs or a patch job, and what they wait for."""
-    if (exposure is None) == (patch is None) or (exposure is None and detector is not None):
-        raise InputError("pass either --patch, or --exposure and optionally --detector")
+    """Show the state, owner and epoch of the jobs of an exposure, patch or survey, and what they wait for."""
+    name = parse_job_name(stage, exposure, detector, patch, band)
+    subject = (
+        f"exposure {exposure}" if exposure is not None else "survey" if patch is None else f"patch {patch}"
+    )
 
     async def build_answer(client: JobsClient) -> Answer:
         expander = PlanExpander(await load_plan(client.client, client.campaign))
-        if patch is None:
-            jobs = await explain_exposure(client, expander, str(exposure), detector)
-            return {"subject": f"exposure {exposure}", "jobs": jobs}
-        jobs = await explain_patch_job(client, expander.plan.graph, *lookup.find_patch_job(expander, patch))
-        return {"subject": f"patch {patch}", "jobs": jobs}
+        return {"subject": subject, "jobs": await explain_named_jobs(client, expander, name)}
 
     _run_command(build_answer, jobs_output.format_explanations, cluster_path, site, campaign, as_json)
 
@@ -123,6 +130,7 @@ def retry_jobs(
     detectors: Detectors = None,
     bands: Bands = None,
     patches: Patches = None,
+    stages: Stages = None,
     ids_path: IdsPath = None,
     causes: Causes = None,
     all_failed: AllFailed = False,
@@ -134,7 +142,7 @@ def retry_jobs(
     as_json: JsonOption = False,
 ) -> None:
     """Give new attempts to the selected jobs that have exhausted theirs."""
-    job_filter = _build_filter(exposures, detectors, bands, patches, ids_path)
+    job_filter = _build_filter(exposures, detectors, bands, patches, ids_path, stages)
     _require_selection(job_filter, causes, all_failed)
 
     async def build_answer(client: JobsClient) -> Answer:
@@ -155,6 +163,7 @@ def exclude_jobs(
     detectors: Detectors = None,
     bands: Bands = None,
     patches: Patches = None,
+    stages: Stages = None,
     ids_path: IdsPath = None,
     causes: Causes = None,
     all_failed: AllFailed = False,
@@ -165,7 +174,7 @@ def exclude_jobs(
     as_json: JsonOption = False,
 ) -> None:
     """Leave the selected jobs out of the release, unless they are done. This cannot be undone."""
-    job_filter = _build_filter(exposures, detectors, bands, patches, ids_path)
+    job_filter = _build_filter(exposures, detectors, bands, patches, ids_path, stages)
     _require_selection(job_filter, causes, all_failed)
     if not reason.strip():
         raise InputError("--reason is empty")
@@ -173,6 +182,7 @@ def exclude_jobs(
     async def build_answer(client: JobsClient) -> Answer:
         within = await _find_exhausted_jobs(client, causes) if causes or all_failed else None
         jobs = await _apply_filter(client, job_filter, within)
+        await _check_excluded_stages(client, jobs, is_explicit=bool(stages) or within is not None)
         counts = await client.exclude_jobs(jobs, reason, is_dry_run=is_dry_run)
         answer = {**await _describe_dry_run(client, jobs, is_dry_run), **msgspec.structs.asdict(counts)}
         if job_count := counts.done_job_count:
@@ -227,17 +237,23 @@ def _add_error(answer: Answer, message: str) -> Answer:
 
 
 def _build_filter(
-    exposures: Exposures, detectors: Detectors, bands: Bands, patches: Patches, ids_path: IdsPath
+    exposures: Exposures,
+    detectors: Detectors,
+    bands: Bands,
+    patches: Patches,
+    ids_path: IdsPath,
+    stages: Stages,
 ) -> JobFilter:
     whole_exposures: list[tuple[str, str | None]] = [(exposure, None) for exposure in exposures or ()]
     ids_file = read_ids_file(ids_path) if ids_path else None
-    return JobFilter(whole_exposures, detectors or (), bands or (), patches or [], ids_file)
+    return JobFilter(whole_exposures, detectors or (), bands or (), patches or [], ids_file, stages or ())
 
 
 def _require_selection(job_filter: JobFilter, causes: Causes, all_failed: bool) -> None:
     if not (job_filter or causes or all_failed):
         raise InputError(
-            "select jobs with --exposure, --detector, --band, --patch, --ids-from, --cause or --all-failed"
+            "select jobs with --exposure, --detector, --band, --patch, --stage, --ids-from, --cause or "
+            "--all-failed"
         )
     if not all(causes or ()):
         raise InputError("--cause is empty")
@@ -247,6 +263,25 @@ async def _find_exhausted_jobs(client: JobsClient, causes: Causes) -> Jobs:
     return merge_job_sets(
         item for _, group in await client.list_failures(causes or ()) for item in group.exhausted
     )
+
+
+async def _check_excluded_stages(client: JobsClient, jobs: Jobs, *, is_explicit: bool) -> None:
+    """An exclusion is permanent, so a key that several stages have must not select them all by default."""
+    if client.campaign.pipeline.is_shorthand:
+        return
+    graph = (await load_plan(client.client, client.campaign)).graph
+    stages = [
+        stage for stage in graph.stages if any(block in graph.stage_blocks[stage.name] for block in jobs)
+    ]
+    for stage in stages:
+        if stage.dimension is Dimension.SURVEY:
+            raise InputError(
+                f"the job of the survey stage {stage.name} cannot be excluded; run `skyledger jobs retry` or "
+                "`skyledger pipeline update`, or select other jobs with --stage"
+            )
+    if len(stages) > 1 and not is_explicit:
+        names = " and ".join(stage.name for stage in stages)
+        raise InputError(f"the selection has jobs of {names}; pass --stage for each stage to exclude from")
 
 
 async def _describe_dry_run(client: JobsClient, jobs: Jobs, is_dry_run: bool) -> Answer:

@@ -12,7 +12,9 @@ import typer
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    BandOption,
     CampaignOption,
+    StageOption,
     ClusterOption,
     DetectorOption,
     ExposureOption,
@@ -22,9 +24,10 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
-from skyledger.client.lookup import JobKey
+from skyledger.client.lookup import JobName
 from skyledger.client.operator import OperatorClient
 from skyledger.client.outputs import JobOutput, copy_output, find_output
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError, SkyledgerError
 
 
@@ -33,6 +36,8 @@ def download_output(
     exposure_id: ExposureOption = None,
     detector: DetectorOption = None,
     patch: PatchOption = None,
+    band: BandOption = None,
+    stage: StageOption = None,
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: standard output.")] = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -40,7 +45,7 @@ def download_output(
     as_json: JsonOption = False,
 ) -> None:
     """Copy one output of a done job, after checking its SHA-256."""
-    key = parse_job_key(exposure_id, detector, patch)
+    key = parse_job_name(stage, exposure_id, detector, patch, band)
     if output_path is None and (as_json or sys.stdout.isatty()):
         raise InputError("--output is required with --json, and if standard output is a terminal")
 
@@ -64,9 +69,14 @@ def download_output(
         print(f"Wrote {output_path}: {size:,} bytes, {output.state}, SHA-256 {digest}")
 
 
-def parse_job_key(exposure_id: str | None, detector: str | None, patch: int | None) -> JobKey:
-    if patch is not None and exposure_id is None and detector is None:
-        return patch
-    if patch is None and exposure_id is not None and detector is not None:
-        return exposure_id, detector
-    raise InputError("pass either --patch, or both --exposure and --detector")
+def parse_job_name(
+    stage: str | None, exposure_id: str | None, detector: str | None, patch: int | None, band: str | None
+) -> JobName:
+    """Refuse the combinations that no plan has, before any call to the cluster."""
+    name = JobName(stage, exposure_id, detector, patch, band)
+    if name == JobName() or name.key_columns not in [set(item.key_columns) for item in Dimension]:
+        raise InputError(
+            "pass either --patch and optionally --band, or --exposure and optionally --detector, "
+            "or only the --stage of a survey job"
+        )
+    return name

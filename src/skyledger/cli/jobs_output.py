@@ -6,6 +6,8 @@ from typing import Any
 
 from skyledger.cli.common import print_text
 from skyledger.client.explanations import Explanation
+from skyledger.client.listing import ListedStage
+from skyledger.specs.stages import SHORTHAND_STAGES
 
 MAX_LISTED_WORKERS = 6
 
@@ -62,9 +64,13 @@ def format_logs(answer: Mapping[str, Any]) -> Iterator[str]:
 def format_explanations(answer: Mapping[str, Any]) -> Iterator[str]:
     for item in answer["jobs"]:
         detectors = f" detector {_format_ranges(item.detectors)}" if item.detectors else ""
-        yield f"{answer['subject']}{detectors}: {_describe_state(item)}"
+        band = f" band {item.band}" if item.band is not None else ""
+        yield f"{_format_stage(item.stage)}{answer['subject']}{detectors}{band}: {_describe_state(item)}"
         for source in item.waits_for:
-            yield f"  {source.job_count:,} input job(s): {_describe_state(source)}"
+            stage = _format_stage(source.stage) or "input "
+            yield f"  {source.job_count:,} {stage}job(s): {_describe_state(source)}"
+        if item.omitted_block_count:
+            yield f"  and {item.omitted_block_count:,} more input block(s)"
 
 
 def format_retry(answer: Mapping[str, Any]) -> Iterator[str]:
@@ -87,12 +93,28 @@ def format_exclusion(answer: Mapping[str, Any]) -> Iterator[str]:
 
 def _format_selection(answer: Mapping[str, Any]) -> Iterator[str]:
     if listing := answer.get("selection"):
-        for item in listing.exposures:
-            yield f"exposure {item.exposure_id} detector {_format_ranges(item.detectors)}"
-        if listing.patches:
-            yield f"patch {_format_ranges(listing.patches)}"
+        for stage in listing.stages:
+            yield from (f"{_format_stage(stage.name)}{line}" for line in _format_stage_jobs(stage))
         if listing.unlisted_job_count:
             yield f"and {listing.unlisted_job_count:,} more job(s)"
+
+
+def _format_stage_jobs(stage: ListedStage) -> Iterator[str]:
+    for item in stage.exposures:
+        detectors = f" detector {_format_ranges(item.detectors)}" if item.detectors else ""
+        yield f"exposure {item.exposure_id}{detectors}"
+    for band in sorted(set(stage.bands)):
+        patches = [patch for patch, item in zip(stage.patches, stage.bands, strict=True) if item == band]
+        yield f"patch {_format_ranges(patches)} band {band}"
+    if stage.patches and not stage.bands:
+        yield f"patch {_format_ranges(stage.patches)}"
+    if not (stage.exposures or stage.patches):
+        yield "survey"
+
+
+def _format_stage(name: str) -> str:
+    """The key of a job implies the shorthand's stage."""
+    return "" if name in (stage.name for stage in SHORTHAND_STAGES) else f"{name} "
 
 
 def _format_counts(exhausted_count: int, retrying_count: int) -> str:

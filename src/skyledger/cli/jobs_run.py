@@ -15,7 +15,9 @@ import typer
 
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    BandOption,
     CampaignOption,
+    StageOption,
     ClusterOption,
     DetectorOption,
     ExposureOption,
@@ -30,14 +32,14 @@ from skyledger.cli.common import (
     run_coroutine,
     warn_if_stale,
 )
-from skyledger.cli.jobs_get import parse_job_key
-from skyledger.client.lookup import JobKey, find_job
+from skyledger.cli.jobs_get import parse_job_name
+from skyledger.client.lookup import JobName, find_job
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.formats.catalog import CATALOG_OUTPUT
-from skyledger.formats.rows_header import POSITION_CAUSES
+from skyledger.protocol.operator import CampaignOutline
+from skyledger.formats.rows_header import POSITION_CAUSES, list_leaf_tables
 from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.pipeline.own_files import OwnFiles
 from skyledger.plan.builder import build_plan
@@ -53,12 +55,15 @@ def run_local_job(
     campaign_path: Annotated[
         Path | None,
         typer.Argument(
-            metavar="[CAMPAIGN.toml]", help="Use this file's pipeline. An image job then needs no cluster."
+            metavar="[CAMPAIGN.toml]",
+            help="Use this file's pipeline. A job without inputs then needs no cluster.",
         ),
     ] = None,
     exposure_id: ExposureOption = None,
     detector: DetectorOption = None,
     patch: PatchOption = None,
+    band: BandOption = None,
+    stage: StageOption = None,
     uses_debugger: Annotated[
         bool, typer.Option("--pdb", help="Start the debugger where the job raises.")
     ] = False,
@@ -71,11 +76,11 @@ def run_local_job(
     as_json: JsonOption = False,
 ) -> None:
     """Run one job on this machine with its real inputs. Records nothing."""
-    key = parse_job_key(exposure_id, detector, patch)
+    key = parse_job_name(stage, exposure_id, detector, patch, band)
     output_directory = output_directory and create_directory("--output", output_directory)
     try:
         with _redirect_stdout() if as_json else contextlib.nullcontext():
-            if campaign_path and patch is None:
+            if campaign_path and not _has_inputs(campaign_path, key):
                 results = _run_from_file(campaign_path, key, site, uses_debugger)
             elif cluster_path.exists():
                 run = partial(_run_from_cluster, cluster_path, campaign_path, campaign, key, uses_debugger)
@@ -83,8 +88,8 @@ def run_local_job(
             else:
                 remedy = (
                     "pass CAMPAIGN.toml to run without one"
-                    if patch is None
-                    else "a patch job's inputs are there"
+                    if detector is not None and not campaign_path
+                    else f"{'a patch' if patch is not None else 'the'} job's inputs are there"
                 )
                 raise InputError(f"the cluster file {cluster_path} does not exist; {remedy}")
         answer = _describe_results(results)
@@ -101,7 +106,12 @@ def run_local_job(
         raise typer.Exit(1)
 
 
-def _run_from_file(campaign_path: Path, key: JobKey, site: str | None, uses_debugger: bool) -> Results:
+def _has_inputs(campaign_path: Path, name: JobName) -> bool:
+    stages = resolve_pipeline(load_campaign(campaign_path).pipeline).stage_table
+    return name.detector is None or any(stage.sources for stage in stages if stage.name == name.stage)
+
+
+def _run_from_file(campaign_path: Path, key: JobName, site: str | None, uses_debugger: bool) -> Results:
     config = load_campaign(campaign_path)
     expander = PlanExpander(plan := build_plan(config))
     job = find_job(expander, key)
@@ -115,7 +125,7 @@ async def _run_from_cluster(
     cluster_path: Path,
     campaign_path: Path | None,
     campaign: str | None,
-    key: JobKey,
+    key: JobName,
     uses_debugger: bool,
     client: OperatorClient,
 ) -> Results:
@@ -129,8 +139,7 @@ async def _run_from_cluster(
     directory: Path | None
     if campaign_path and config:
         pipeline, directory = resolve_pipeline(config.pipeline), campaign_path.parent
-        if missing := set(pipeline.patch.inputs) - set(outline.pipeline.image.outputs):
-            raise InputError(f"patch.inputs: campaign {outline.name} has no image output {min(missing)!r}")
+        _check_inputs(pipeline, outline, stage_name)
     else:  # Any operator may have submitted the pipeline, so it must be one that this site allows.
         pipeline, site = outline.pipeline, client.cluster.sites[client.site]
         check_permission(stage_name, pipeline.stages[stage_name], site.allowed_pipelines)
@@ -139,7 +148,9 @@ async def _run_from_cluster(
     source = ClusterInputs(client, outline.name)
     results = await run_job(expander, loaded, job, client.site, source)
     summaries = results.leaves[0].table_summaries if results.leaves else ()
-    for name, summary in zip((CATALOG_OUTPUT, *pipeline.stages[stage_name].tables), summaries, strict=False):
+    for name, summary in zip(
+        list_leaf_tables(pipeline, pipeline.get_stage(stage_name)), summaries, strict=False
+    ):
         if summary.position_fault:
             cause = POSITION_CAUSES.get(summary.position_fault, "ra and dec are not ICRS degrees")
             print_diagnostic(
@@ -147,6 +158,17 @@ async def _run_from_cluster(
                 f"targets, {cause}"
             )
     return results
+
+
+def _check_inputs(pipeline: PipelineSpec, outline: CampaignOutline, stage_name: str) -> None:
+    """Raise `InputError` unless the campaign has every output that the stage of `pipeline` reads."""
+    if pipeline.stage_table != outline.pipeline.stage_table:
+        raise InputError(f"the stages differ from those of campaign {outline.name}")
+    for source, names in pipeline.get_inputs(stage_name).items():
+        if missing := set(names) - set(outline.pipeline.stages[source].outputs):
+            raise InputError(
+                f"{stage_name}.inputs: campaign {outline.name} has no {source} output {min(missing)!r}"
+            )
 
 
 async def _import_stage(

@@ -4,11 +4,12 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 from pyroaring import BitMap
 
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
-from skyledger.specs.stages import Dimension
+from skyledger.plan.job_keys import JobKeys, concatenate_keys
 
 # Each listed block must be expanded, which takes tens of milliseconds in a year's plan.
 _MAX_LISTED_BLOCKS = 500
@@ -20,29 +21,57 @@ class ListedExposure(msgspec.Struct):
     detectors: list[int | str]
 
 
+class ListedStage(msgspec.Struct):
+    name: str
+    job_count: int = 0
+    exposures: list[ListedExposure] = []
+    patches: list[int] = []
+    bands: list[str] = []  # Parallel to `patches`, in a patch-band stage.
+
+
 class JobListing(msgspec.Struct):
-    exposures: list[ListedExposure]
+    exposures: list[ListedExposure]  # `exposures` and `patches` concatenate those of `stages`.
     patches: list[int]
     unlisted_job_count: int
+    stages: list[ListedStage]
 
 
 def list_jobs(plan: Plan, jobs: Mapping[int, BitMap]) -> JobListing:
-    expander = PlanExpander(plan)
-    codes: defaultdict[int | str, list[int]] = defaultdict(list)
-    patches: list[int] = []
+    expander, graph = PlanExpander(plan), plan.graph
+    parts: defaultdict[str, list[JobKeys]] = defaultdict(list)
     listed_count = 0
-    for block in sorted(jobs, key=plan.graph.readers.__getitem__)[:_MAX_LISTED_BLOCKS]:
-        if not (numbers := list(jobs[block][: _MAX_LISTED_JOBS - listed_count])):
-            continue
-        listed_count += len(numbers)
-        if plan.graph.get_dimension(block) is Dimension.PATCH:
-            patches += expander.list_patches(block)[numbers].tolist()
-            continue
-        images = expander.expand_image_block(block)
-        indexes = images.exposure_index[numbers]
-        block_codes = plan.exposures.get_detector_codes(indexes, images.detector[numbers])
-        for exposure_id, code in zip(plan.exposures.ids[indexes].tolist(), block_codes.tolist(), strict=True):
-            codes[exposure_id].append(code)
-    labels = plan.camera.detector_labels
-    exposures = [ListedExposure(key, [labels[code] for code in sorted(codes[key])]) for key in sorted(codes)]
-    return JobListing(exposures, sorted(patches), sum(map(len, jobs.values())) - listed_count)
+    for block in sorted(jobs, key=graph.get_shards)[:_MAX_LISTED_BLOCKS]:
+        if numbers := list(jobs[block][: _MAX_LISTED_JOBS - listed_count]):
+            listed_count += len(numbers)
+            parts[graph.get_stage_name(block)].append(
+                expander.expand_jobs(block).select_rows(np.array(numbers))
+            )
+    stages = [
+        _list_stage(plan, name, concatenate_keys(parts[name])) for name in graph.stage_blocks if name in parts
+    ]
+    return JobListing(
+        [item for stage in stages for item in stage.exposures],
+        [patch for stage in stages for patch in stage.patches],
+        sum(map(len, jobs.values())) - listed_count,
+        stages,
+    )
+
+
+def _list_stage(plan: Plan, name: str, keys: JobKeys) -> ListedStage:
+    keys = keys.select_rows(keys.encode_keys().argsort())
+    stage, columns = ListedStage(name, len(keys)), keys.describe_keys(plan)
+    if keys.patch is not None:
+        stage.patches = keys.patch.tolist()
+        stage.bands = columns["band"].tolist() if "band" in columns else []
+    elif keys.exposure_index is not None:
+        ids = columns["exposure_id"].tolist()
+        codes: dict[int | str, list[int]] = {exposure_id: [] for exposure_id in ids}
+        if keys.detector is not None:
+            job_codes = plan.exposures.get_detector_codes(keys.exposure_index, keys.detector)
+            for exposure_id, code in zip(ids, job_codes.tolist(), strict=True):
+                codes[exposure_id].append(code)
+        labels = plan.camera.detector_labels
+        stage.exposures = [
+            ListedExposure(key, [labels[code] for code in sorted(codes[key])]) for key in codes
+        ]
+    return stage

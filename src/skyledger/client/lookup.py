@@ -1,17 +1,39 @@
 """Finds the jobs of one exposure or patch, in time that depends on the local depth and not on the survey."""
 
 import re
+from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from skyledger.plan.arrays import IntArray
+from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
 from skyledger.plan.ranks import find_job_numbers
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.system.errors import InputError
 
-JobKey = int | tuple[int | str, int | str]  # A patch, or an exposure id and a detector.
+_OPTIONS = {"exposure_id": "--exposure", "detector": "--detector", "patch": "--patch", "band": "--band"}
+
+
+@dataclass(frozen=True)
+class JobName:
+    """One job as an operator names it. `stage` is needed only if several stages have such a key."""
+
+    stage: str | None = None
+    exposure_id: int | str | None = None
+    detector: int | str | None = None
+    patch: int | None = None
+    band: str | None = None
+
+    @property
+    def key_columns(self) -> set[str]:
+        return {name for name in _OPTIONS if getattr(self, name) is not None}
+
+
+JobKey = JobName | int | tuple[int | str, int | str]  # Or a patch, or an exposure id and a detector.
 
 
 class JobRef(NamedTuple):
@@ -19,12 +41,78 @@ class JobRef(NamedTuple):
     job: int
 
 
+def get_job_name(key: JobKey) -> JobName:
+    if isinstance(key, JobName):
+        return key
+    return JobName(patch=key) if isinstance(key, int) else JobName(None, *key)
+
+
+def find_stage(graph: BlockGraph, name: str) -> Stage:
+    if name not in graph.stages_by_name:
+        raise InputError(f"stage {name!r} is not in the plan, whose stages are {list(graph.stages_by_name)}")
+    return graph.stages_by_name[name]
+
+
+def describe_key_options(dimension: Dimension) -> str:
+    return " and ".join(map(_OPTIONS.__getitem__, dimension.key_columns)) or "no further option"
+
+
+def list_named_stages(graph: BlockGraph, name: JobName) -> list[Stage]:
+    """Return the stages that `name` may mean, of which there is at least one. Raises `InputError`."""
+    candidates = graph.stages if name.stage is None else [find_stage(graph, name.stage)]
+    if stages := [stage for stage in candidates if set(stage.dimension.key_columns) == name.key_columns]:
+        return stages
+    usages = (f"a job of {stage.name} takes {describe_key_options(stage.dimension)}" for stage in candidates)
+    raise InputError(f"the options name no job: {'; '.join(usages)}")
+
+
 def find_job(expander: PlanExpander, key: JobKey) -> JobRef:
-    return find_patch_job(expander, key) if isinstance(key, int) else find_image_jobs(expander, *key)[0]
+    """Raises `InputError` unless `key` names exactly one job."""
+    plan, graph, name = expander.plan, expander.plan.graph, get_job_name(key)
+    stage, *others = stages = list_named_stages(graph, name)
+    if others:
+        raise InputError(f"pass --stage, since {' and '.join(item.name for item in stages)} have such a job")
+    if name.patch is not None:
+        jobs = find_patch_jobs(expander, stage, name.patch, [] if name.band is None else [name.band])
+        if not jobs:
+            raise InputError(f"patch {name.patch} has no image of band {name.band!r}")
+        return jobs[0]
+    if name.exposure_id is None:
+        return JobRef(graph.stage_blocks[stage.name].start, 0)
+    if name.detector is None:
+        return find_exposure_job(expander, stage, find_exposure(plan, name.exposure_id).start)
+    ((block, job),) = find_image_jobs(expander, name.exposure_id, name.detector)
+    return JobRef(graph.get_parallel_block(block, stage.name), job)
+
+
+def find_exposure_job(expander: PlanExpander, stage: Stage, exposure_index: int) -> JobRef:
+    """`exposure_index` is the exposure's first row in the plan."""
+    block = expander.plan.graph.stage_blocks[stage.name][expander.plan.exposure_blocks[exposure_index]]
+    return JobRef(block, int(np.argmax(expander.expand_jobs(block).exposure_index == exposure_index)))
+
+
+def find_patch_jobs(expander: PlanExpander, stage: Stage, patch: int, bands: Sequence[str]) -> list[JobRef]:
+    """Return the jobs of `patch` in a patch stage, or those of `bands`, or all, in a patch-band stage."""
+    shard, job = find_patch_job(expander, patch)
+    block = expander.plan.graph.stage_blocks[stage.name][shard]
+    if stage.dimension is Dimension.PATCH:
+        return [JobRef(block, job)]
+    keys = expander.expand_jobs(block)
+    is_match = (keys.patch == patch) & match_bands(expander.plan, bands)[keys.band_code]
+    return [JobRef(block, job) for job in np.flatnonzero(is_match).tolist()]
+
+
+def match_bands(plan: Plan, bands: Sequence[str]) -> BoolArray:
+    """Return whether each band code is among `bands`. All are if that is empty."""
+    names = plan.exposures.band_names
+    for band in bands:
+        if band not in names:
+            raise InputError(f"band {band!r} is not in the plan, whose bands are {list(names)}")
+    return np.array([name in bands or not bands for name in names])
 
 
 def find_patch_job(expander: PlanExpander, patch: int) -> JobRef:
-    """Raises `InputError` unless the plan has a job for `patch`."""
+    """Return the job in the stage with the catalog. Raises `InputError` unless the plan has `patch`."""
     plan = expander.plan
     if not is_patch(plan, patch):
         raise InputError(f"patch {patch} (order {plan.patch_order}) is not in the plan: no image overlaps it")

@@ -2,9 +2,10 @@
 
 import hashlib
 import itertools
+from dataclasses import replace
 from typing import IO, NamedTuple
 
-from skyledger.client.lookup import JobKey, JobRef, find_job
+from skyledger.client.lookup import JobKey, JobRef, find_job, get_job_name, list_named_stages
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.net.rpc import ErrorCode, RpcError
@@ -36,7 +37,13 @@ async def find_output(client: OperatorClient, campaign: str | None, key: JobKey,
     await client.avoid_stale_peers()
     outline = await client.get_outline(await client.resolve_campaign(campaign))
     expander = PlanExpander(await load_plan(client, outline))
-    block, job = find_job(expander, key)
+    job_name = get_job_name(key)
+    stages = [
+        stage.name
+        for stage in list_named_stages(expander.plan.graph, job_name)
+        if name in outline.pipeline.stages[stage.name].outputs
+    ]
+    block, job = find_job(expander, replace(job_name, stage=stages[0]) if len(stages) == 1 else job_name)
     stage = outline.pipeline.stages[expander.plan.graph.get_stage_name(block)]
     if name not in stage.outputs:
         raise InputError(f"the job has no output {name!r}; its outputs are {', '.join(stage.outputs)}")
@@ -53,7 +60,7 @@ async def find_output(client: OperatorClient, campaign: str | None, key: JobKey,
 
 
 async def read_job_records(client: OperatorClient, campaign: str, jobs: list[JobRef]) -> list[JobRecord]:
-    """Return the result of each of a patch's input `jobs`, accepted or not. Raises `SkyledgerError`."""
+    """Return the result of each of a job's input `jobs`, accepted or not. Raises `SkyledgerError`."""
 
     async def query_rows(selections: list[RowSelection]) -> list[JobRecord]:
         query = RowQuery(campaign, selections, includes_provisional=True)

@@ -1,5 +1,6 @@
 """One site's part of one campaign."""
 
+import itertools
 from collections import Counter
 from collections.abc import Sequence
 from typing import Annotated
@@ -59,6 +60,7 @@ class SiteCampaign:
         self.graph = ledger.graph
         self.policy = ledger.spec.policy
         self.progress = state.progress
+        state.job_seconds += [None] * (len(self.graph.stages) - len(state.job_seconds))
         self.software = SoftwareTable(state.software)
         # The seals in `progress`. New ones are appended.
         self.seals = {block: item.seal for block, item in self.progress.items() if item.seal}
@@ -100,7 +102,8 @@ class SiteCampaign:
         return self.awaits_reuse(block) and self.is_assigned(block) and self.get_inputs(block) is not None
 
     def has_assigned_reader(self, block: int) -> bool:
-        return any(map(self.is_assigned, self.graph.readers[block]))
+        readers = itertools.chain(self.graph.readers[block], self.graph.barrier_readers[block])
+        return any(map(self.is_assigned, readers))
 
     def select_needed_jobs(self, block: int, epoch: int, jobs: BitMap) -> BitMap:
         """Return those of `jobs` for which the site would accept an outcome under `epoch`."""
@@ -166,11 +169,30 @@ class SiteCampaign:
         )
         return seal.manifest if seal else None
 
+    def get_barrier_manifest(self, block: int) -> FileRef | None:
+        """R23.1: a later phase may read a block only once it is accepted, and needs no INPUT pack."""
+        record = self.ledger.records[block]
+        if record.seal is None or not self.holds_accepted_block(record, with_inputs=False):
+            return None
+        stage = self.graph.get_stage(block)
+        return (
+            None if stage.needs_approval and self.ledger.awaits_approval(stage.name) else record.seal.manifest
+        )
+
+    def get_input_manifest(self, block: int, source: int) -> FileRef | None:
+        """Return the manifest of `source`, if its reader `block` may read it here."""
+        if self.graph.get_stage(source).phase == self.graph.get_stage(block).phase:
+            return self.get_readable_manifest(source)
+        return self.get_barrier_manifest(source)
+
+    def has_barrier_inputs(self, block: int) -> bool:
+        return all(map(self.get_barrier_manifest, self.graph.barrier_inputs[block]))
+
     def get_inputs(self, block: int) -> list[FileRef] | None:
-        """Return the manifests that `block` reads, or None until all are readable here."""
+        """Return the manifests that `block` reads, by ascending block, or None until all are readable."""
         manifests = []
-        for source in self.graph.inputs[block]:
-            if (manifest := self.get_readable_manifest(source)) is None:
+        for source in self.graph.all_inputs[block]:
+            if (manifest := self.get_input_manifest(block, source)) is None:
                 return None
             manifests.append(manifest)
         return manifests

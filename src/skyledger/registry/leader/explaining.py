@@ -127,7 +127,10 @@ class JobExplainer:
     def _describe_wait(self, scheduler: Scheduler, block: int, job: int) -> tuple[JobState, str]:
         campaign, site = scheduler.campaign, scheduler.campaign.site
         if inputs := self._list_missing_inputs(campaign, block):
-            return "waiting", f"needs {len(inputs)} of its {len(campaign.graph.inputs[block])} input blocks"
+            return (
+                "waiting",
+                f"needs {len(inputs)} of its {len(campaign.graph.all_inputs[block])} input blocks",
+            )
         if self.dispatcher.is_paused:
             return "paused", f"{'the campaign' if campaign.ledger.is_paused else f'site {site}'} is paused"
         if campaign.awaits_reuse(block):
@@ -163,22 +166,28 @@ class JobExplainer:
 
     def _list_missing_inputs(self, campaign: SiteCampaign, block: int) -> list[MissingInput]:
         scheduler, missing = self.dispatcher.scheduler, []
-        for source in campaign.graph.inputs[block]:
+        for source in campaign.graph.all_inputs[block]:
             job_count = campaign.graph.job_counts[source]
             if scheduler and scheduler.queue.is_unreadable(source):
                 missing.append(
                     MissingInput(source, job_count, f"unreadable at {campaign.site}, which is repairing it")
                 )
-            elif campaign.get_readable_manifest(source) is None:
-                missing.append(MissingInput(source, job_count, self._describe_transfer(campaign, source)))
+            elif campaign.get_input_manifest(block, source) is None:
+                missing.append(
+                    MissingInput(source, job_count, self._describe_transfer(campaign, block, source))
+                )
         return missing
 
-    def _describe_transfer(self, campaign: SiteCampaign, block: int) -> str | None:
-        record = campaign.ledger.records[block]
+    def _describe_transfer(self, campaign: SiteCampaign, reader: int, block: int) -> str | None:
+        record, stage = campaign.ledger.records[block], campaign.graph.get_stage(block)
         if record.seal is None:
             return None
+        if stage.needs_approval and campaign.ledger.awaits_approval(stage.name):
+            return f"waits for `skyledger campaign approve --stage {stage.name}`"
+        is_local = stage.phase == campaign.graph.get_stage(reader).phase
+        size = (is_local and record.seal.input_bytes) or record.seal.published_bytes
         sources = [site for site in record.holders if site != campaign.site]
-        transfer = f"{record.seal.input_bytes:,} bytes are in transfer from {' or '.join(sources)}"
+        transfer = f"{size:,} bytes are in transfer from {' or '.join(sources)}"
         if failure := self.receiver.get_failed_transfer(record.seal):
             transfer += (
                 f", which has failed for {get_time() - failure.attempt.started_at:.0f} s: {failure.cause}"

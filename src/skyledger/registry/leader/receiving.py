@@ -1,4 +1,4 @@
-"""Takes in other sites' blocks: for their checkpoints, for this site's patch jobs, and to restore copies."""
+"""Takes in other sites' blocks: for their checkpoints, for this site's jobs, and to restore copies."""
 
 import asyncio
 import heapq
@@ -75,14 +75,15 @@ class Receiver:
         self._context.run_on_events(self._fetch_missing_blocks, entry_applied, reports_received)
 
     def list_missing_inputs(self) -> list[FileRef] | None:
-        """Return the accepted blocks that this site's patch jobs wait for, or None during a long scan."""
+        """Return the accepted blocks that this site's jobs wait for, or None during a long scan."""
         self._scan_ledger()
         if self._unscanned:
             return None
         return [offer.seal.manifest for offer in self._missing[Purpose.INPUT].values()]
 
     def get_failed_transfer(self, seal: Seal) -> FailedTransfer | None:
-        return self._failed_inputs.get(Offer(seal, with_inputs=True))
+        offer = self._missing[Purpose.INPUT].get((seal.manifest.campaign, seal.manifest.block))
+        return self._failed_inputs.get(offer) if offer else None
 
     def list_slow_transfers(self) -> tuple[Transfer, ...]:
         """A block may have several offers and purposes in transit. Report the oldest."""
@@ -128,9 +129,8 @@ class Receiver:
         transfers = self._transfers[purpose]
         if offer not in transfers:
             block, ledger = offer.seal.manifest.block, campaign.ledger
-            job_count = ledger.count_jobs(
-                (block, *filter(campaign.is_assigned, campaign.graph.readers[block]))
-            )
+            readers = (*campaign.graph.readers[block], *campaign.graph.barrier_readers[block])
+            job_count = ledger.count_jobs((block, *filter(campaign.is_assigned, readers)))
             transfers[offer] = _RunningTransfer(
                 _Attempt(-job_count, get_time(), block, ledger.records[block].owner, offer.size),
                 self._context.start_task(self._transfer_block, campaign, offer, purpose),
@@ -201,7 +201,7 @@ class Receiver:
         if campaign.name not in self._underreplicated:
             return ledger.accepted_blocks.copy()
         changed = [record.block for record in ledger.list_changed_records(self._scanned_sequence)]
-        return [*changed, *itertools.chain.from_iterable(map(campaign.graph.inputs.__getitem__, changed))]
+        return [*changed, *itertools.chain.from_iterable(map(campaign.graph.all_inputs.__getitem__, changed))]
 
     def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
         """Put an accepted block that this site should hold, and does not, at the end of its queue."""
@@ -212,8 +212,13 @@ class Receiver:
         readers = campaign.ledger.list_unaccepted_readers(record.block)
         if record.seal is None or campaign.holds_accepted_block(record, with_inputs=bool(readers)):
             return
-        if any(map(campaign.is_assigned, readers)):
-            offer = self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs=True)
+        # R8 may have deleted the INPUT packs of a block that only a later phase reads here.
+        with_inputs = any(map(campaign.is_assigned, readers))
+        if with_inputs or (
+            not campaign.holds_accepted_block(record, with_inputs=False)
+            and campaign.has_assigned_reader(record.block)
+        ):
+            offer = self._missing[Purpose.INPUT][key] = Offer(record.seal, with_inputs)
             if failure:
                 self._failed_inputs[offer] = failure
         elif record.block in self._underreplicated.get(campaign.name, ()):

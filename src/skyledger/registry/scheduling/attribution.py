@@ -114,7 +114,7 @@ class FailureAttributor:
         A worker reports a `problem` if it cannot read a block that the stores have confirmed.
         """
         for lease in worker.leases.values() if blocks and not worker.problem else ():
-            if lease.is_probe and not set(blocks).isdisjoint(self._campaign.graph.inputs[lease.block]):
+            if lease.is_probe and not set(blocks).isdisjoint(self._campaign.graph.all_inputs[lease.block]):
                 health = self.get_health(worker, lease.block)
                 if health.probe_lease_id == lease.lease_id:
                     health.probe_lease_id = None

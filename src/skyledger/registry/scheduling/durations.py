@@ -49,9 +49,9 @@ class _StageDurations:
 class DurationModel:
     def __init__(self, graph: BlockGraph) -> None:
         self.graph = graph
-        self._get_depth = functools.cache(functools.partial(compute_depth, graph))
+        self._get_depth = functools.cache(lambda block: compute_depth(graph, graph.get_offset(block)))
         self._stages = {stage.name: _StageDurations() for stage in graph.stages}
-        self._block_totals: dict[int, tuple[float, int]] = {}  # Only of blocks with inputs.
+        self._block_totals: dict[int, tuple[float, int]] = {}  # Only of blocks with local inputs.
 
     def get_mean_seconds(self, stage_name: str) -> float:
         """Return 0 until a job of the stage has finished."""
@@ -65,7 +65,7 @@ class DurationModel:
     def add_sample(self, sample: DurationSample) -> None:
         block, seconds, job_count = sample.block, max(sample.slot_seconds, MIN_DURATION_S), sample.job_count
         stage = self.graph.get_stage(block)
-        if not stage.sources:
+        if not self.graph.inputs[block]:
             self._stages[stage.name].add_sample(seconds, 1.0, job_count)
             return
         self._stages[stage.name].add_sample(seconds, self._get_depth(block), job_count)
@@ -75,7 +75,7 @@ class DurationModel:
     def estimate_duration(self, block: int) -> Estimate | None:
         """Return None until a job of the block's stage has finished."""
         durations = self._stages[self.graph.get_stage_name(block)]
-        if (stage := durations.estimate) is None or not self.graph.get_stage(block).sources:
+        if (stage := durations.estimate) is None or not self.graph.inputs[block]:
             return stage
         if block in self._block_totals:
             total_seconds, job_count = self._block_totals[block]

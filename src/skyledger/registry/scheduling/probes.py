@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pyroaring import BitMap
 
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.specs.stages import Dimension
 
 MAX_PROBE_BLOCKS = 8
 
@@ -39,12 +40,14 @@ class ProbeSelector:
     def can_rerun(self, block: int) -> bool:
         """Return whether this site still has the inputs of `block`."""
         campaign = self._campaign
+        if campaign.graph.get_dimension(block) is Dimension.SURVEY:
+            return False  # It may take a whole machine for days, and no probe can lead to its exclusion.
         if campaign.ledger.records[block].seal is None:
             return block in campaign.progress and campaign.get_inputs(block) is not None
         if not self._lost_inputs.isdisjoint(campaign.graph.inputs[block]):
             return False
-        inputs = campaign.get_inputs(block)
-        return inputs is not None and (not inputs or campaign.policy.keep_intermediates)
+        has_packs = not campaign.graph.inputs[block] or campaign.policy.keep_intermediates
+        return has_packs and campaign.get_inputs(block) is not None
 
     def _list_candidates(self, stage: str) -> list[tuple[int, BitMap]]:
         """Prefer the site's latest work, whose external inputs are likeliest to be readable here."""

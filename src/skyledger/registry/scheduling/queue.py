@@ -2,7 +2,7 @@
 
 import bisect
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from pyroaring import BitMap
 
@@ -14,15 +14,17 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.leases import LeaseTable
-from skyledger.registry.scheduling.ordering import order_blocks
+from skyledger.registry.scheduling.ordering import URGENT_DIMENSIONS, compute_heights, order_blocks
 from skyledger.registry.scheduling.space import SpaceBudget
 from skyledger.registry.scheduling.throughput import ThroughputMeter
+from skyledger.specs.stages import Dimension
 
 BLOCKS_PER_REBUILD_STEP = 4096
 # When workers outrun the registry, more leased jobs would only wait in the leader's memory, as rows.
 MAX_SURPLUS_S = 8.0  # Above the lifetime of a lease that does not wait, so that the rate can grow.
 MIN_SURPLUS_JOBS = 2_000_000
 JOBS_PER_SLOT = 3  # One is queued, one is running and one is being reported.
+JOBS_PER_CHAIN_LEVEL = 4  # For each slot. A block's slowest job takes about this many times the mean.
 
 DemandFilter = Callable[[Resources], bool]
 
@@ -42,11 +44,17 @@ class RunQueue:
         self._graph = campaign.graph
         self._leases = leases
         self._throughput = throughput
-        self._job_bytes: dict[int, float] = {}  # Has only the blocks with inputs that have been runnable.
+        self._job_bytes: dict[
+            int, float
+        ] = {}  # Has only the blocks with local inputs that have been runnable.
         self.max_job_bytes = 0.0
         self.demands = JobDemands(campaign)
         self.space = SpaceBudget(campaign)
-        self._shards: deque[int] = deque()  # By rank. Accepted ones are removed when they come first.
+        # The blocks whose acceptance frees space, by rank. Accepted ones are removed when they come first.
+        self._final_blocks: deque[int] = deque()
+        self._barrier_blocks: set[int] = (
+            set()
+        )  # The assigned blocks that lack an input from an earlier phase.
         self.deferred_jobs: dict[int, BitMap] = {}  # By block.
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
@@ -62,6 +70,9 @@ class RunQueue:
         self._unopened_offsets: list[int] = []  # By rank: the jobs of earlier, initially unopened blocks.
         self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
         self._policy_exclusions: Exclusions = {}
+        self._heights = compute_heights(self._graph.stages)
+        self._ending_phases: set[int] = set()
+        self._has_lacked_space = False
         self.start_rebuild()
 
     @property
@@ -87,6 +98,31 @@ class RunQueue:
             # R17.5: a sealed shard waits for a schema, which waits for the inputs of the unmatched shards.
             self._is_throttled = campaign.find_sealed_schema() is None
 
+    def update_ending_phases(self) -> None:
+        """Postpone a phase's last stages once they can only just fill the slots during one shard's chain.
+
+        Shard by shard, the last shard's chain would run on an idle site (journal/stage-scheduling.md).
+        """
+        self._has_lacked_space |= self.space.is_low
+        if self._has_lacked_space:  # Only a finished shard frees space.
+            if self._ending_phases:
+                self._ending_phases = set()
+                self.start_rebuild()
+            return
+        totals = self._campaign.ledger.totals.get(self._campaign.site)
+        for first in self._graph.stages:
+            height = self._heights[first.name]
+            if totals is None or height < 2 or first.phase in self._ending_phases:
+                continue
+            job_count = sum(
+                totals.count_unaccepted_jobs(stage.name)
+                for stage in self._graph.stages
+                if stage.phase == first.phase and self._heights[stage.name] < height
+            )
+            if 0 < job_count <= JOBS_PER_CHAIN_LEVEL * height * self._leases.slot_count:
+                self._ending_phases.add(first.phase)
+                self.start_rebuild()
+
     def find_shard_awaited_for_space(self) -> int | None:
         """Return the shard that must be accepted before the next block is opened, if space is low.
 
@@ -94,7 +130,7 @@ class RunQueue:
         """
         if not self._unopened:
             return None
-        campaign, shards, block = self._campaign, self._shards, self._unopened[0]
+        campaign, shards, block = self._campaign, self._final_blocks, self._unopened[0]
         job_count = self._graph.job_counts[block] - self._reused_counts.get(block, 0)
         job_counts = self._open_job_counts.copy()
         job_counts[campaign.get_stage_name(block)] += job_count + self._leases.job_count
@@ -118,11 +154,13 @@ class RunQueue:
             self._unreadable_blocks.add(block)
 
     def can_start(self, block: int) -> bool:
-        return self._unreadable_blocks.isdisjoint(self._graph.inputs[block])
+        return not self._unreadable_blocks or self._unreadable_blocks.isdisjoint(
+            self._graph.all_inputs[block]
+        )
 
     def is_unopened(self, block: int) -> bool:
         """Return whether `find_next_block` will refresh `block` later."""
-        if not self._unopened or not self._is_opened_lazily(block):
+        if not self._unopened or block in self._barrier_blocks or not self._is_opened_lazily(block):
             return False
         is_open = block in self.unleased or self._leases.is_leased(block)
         return not is_open and self.ranks.get(block, -1) >= self.ranks[self._unopened[0]]
@@ -140,14 +178,16 @@ class RunQueue:
         return [*unopened, *self._open.items()]
 
     def is_waiting_for_inputs(self) -> bool:
-        """Return whether nothing can start, and a patch block lacks an input."""
-        shards = filter(self._campaign.is_assigned, filter(self._graph.is_shard, reversed(self.ranks)))
-        return not self.has_jobs and any(self._campaign.get_inputs(shard) is None for shard in shards)
+        """Return whether nothing can start, and a block lacks an input."""
+        readers = filter(self._graph.all_inputs.__getitem__, reversed(self.ranks))
+        blocks = filter(self._campaign.is_assigned, readers)
+        return not self.has_jobs and any(self._campaign.get_inputs(block) is None for block in blocks)
 
     def compute_input_priority(self, block: int) -> float:
-        """Return the number of patch jobs that `block` holds up, discounted by how late their turn comes."""
-        readers = [reader for reader in self._graph.readers[block] if reader in self.ranks]
-        return sum(self._graph.job_counts[reader] / (1 + self.ranks[reader]) for reader in readers)
+        """Return the number of jobs that `block` holds up, discounted by how late their turn comes."""
+        graph, ranks = self._graph, self.ranks
+        readers = filter(ranks.__contains__, (*graph.readers[block], *graph.barrier_readers[block]))
+        return sum(graph.job_counts[reader] / (1 + ranks[reader]) for reader in readers)
 
     def count_jobs_before(self, block: int, job: int) -> int:
         """Return the number of runnable jobs that will be leased before `job`."""
@@ -184,11 +224,11 @@ class RunQueue:
         campaign = self._campaign
         if block in self.unleased:
             self.remove_jobs(block, self.unleased[block])
-        if not self._is_runnable(block):
+        if self._track_barrier(block) or not self._is_runnable(block):
             return
         if block in campaign.ledger.exclusions:
             self._excludable[block] = None
-        if self._graph.get_stage(block).sources and block not in self._job_bytes:
+        if self._graph.inputs[block] and block not in self._job_bytes:
             seals = (
                 campaign.get_local_seal(item) or campaign.ledger.records[item].seal
                 for item in self._graph.inputs[block]
@@ -212,8 +252,24 @@ class RunQueue:
         del self.deferred_jobs[block]
         self.refresh_block(block)
 
-    def add_matched_block(self, block: int) -> None:
-        """A block without inputs waits for its turn to run, so that backpressure applies to it."""
+    def check_barrier_readers(self, blocks: Iterable[int]) -> None:
+        """Call when `blocks` may have become readable for later phases."""
+        if self._barrier_blocks:
+            self.check_barriers(set().union(*map(self._graph.barrier_readers.__getitem__, blocks)))
+
+    def check_barriers(self, blocks: set[int] | None = None) -> None:
+        """Queue those of `blocks`, by default all, whose last barrier input has arrived."""
+        if not self.is_rebuilding:  # A rebuild ends with this call.
+            waiting = self._barrier_blocks if blocks is None else self._barrier_blocks & blocks
+            for block in sorted(
+                filter(self._campaign.has_barrier_inputs, waiting), key=self.ranks.__getitem__
+            ):
+                self.add_ready_block(block)
+
+    def add_ready_block(self, block: int) -> None:
+        """A detector block waits for its turn to run, so that backpressure applies to it."""
+        if self._track_barrier(block):
+            return
         if self.is_rebuilding or block not in self.ranks or not self._is_opened_lazily(block):
             self.refresh_block(block)
         else:
@@ -249,8 +305,12 @@ class RunQueue:
 
     def set_policy_exclusions(self, exclusions: Exclusions) -> None:
         """Replace the exhausted jobs that `on_exhausted` excludes."""
-        self._policy_exclusions = exclusions
-        self._excludable.update(dict.fromkeys(exclusions))
+        self._policy_exclusions = {
+            block: items
+            for block, items in exclusions.items()
+            if self._graph.get_dimension(block) is not Dimension.SURVEY
+        }
+        self._excludable.update(dict.fromkeys(self._policy_exclusions))
 
     def list_exclusions(self, block: int) -> list[tuple[BitMap, str]]:
         """Return the operators' exclusions, then the policy's, without the jobs retried since."""
@@ -270,13 +330,13 @@ class RunQueue:
         return None
 
     def _iterate_rebuild_steps(self) -> Iterator[None]:
-        blocks = yield from order_blocks(self._campaign)
+        blocks = yield from order_blocks(self._campaign, self._ending_phases)
         self.ranks = {block: rank for rank, block in enumerate(blocks)}
         self.unleased, self._open, self._unopened, self._excludable = {}, {}, deque(), {}
         self._min_demands, self._reused_counts = {}, {}
         self.job_counts = dict.fromkeys(self._graph.stage_blocks, 0)
         self._open_job_counts = self.job_counts.copy()
-        self._shards = deque(filter(self._graph.is_shard, blocks))
+        self._final_blocks, self._barrier_blocks = deque(filter(self._frees_space, blocks)), set()
         self._unopened_offsets, offset = [], 0
         for rank, block in enumerate(blocks):
             self._unopened_offsets.append(offset)
@@ -284,10 +344,27 @@ class RunQueue:
                 yield
             if not self._is_opened_lazily(block):
                 self.refresh_block(block)
+            elif self._track_barrier(block):
+                offset += self._graph.job_counts[block]
             else:
                 self._unopened.append(block)
                 offset += self._add_unopened_jobs(block)
         self.is_rebuilding = False
+        self.check_barriers()
+
+    def _track_barrier(self, block: int) -> bool:
+        """Return whether `block` lacks a barrier input, and make `_barrier_blocks` agree."""
+        if not self._graph.barrier_inputs[block]:
+            return False
+        if block in self.ranks and not self._campaign.has_barrier_inputs(block):
+            self._barrier_blocks.add(block)
+            return True
+        self._barrier_blocks.discard(block)
+        return False
+
+    def _frees_space(self, block: int) -> bool:
+        """Exposure and survey blocks rank before their inputs, so no block may wait for them."""
+        return not self._graph.readers[block] and self._graph.get_dimension(block) not in URGENT_DIMENSIONS
 
     def _add_unopened_jobs(self, block: int) -> int:
         """Return the number of jobs that `block` adds to `job_counts`."""
@@ -300,7 +377,7 @@ class RunQueue:
 
     def _is_opened_lazily(self, block: int) -> bool:
         campaign = self._campaign
-        if self._graph.get_stage(block).sources or campaign.awaits_reuse(block):
+        if self._graph.get_dimension(block) is not Dimension.DETECTOR or campaign.awaits_reuse(block):
             return False
         if (progress := campaign.progress.get(block)) is None:
             return True

@@ -40,6 +40,7 @@ from skyledger.registry.scheduling.stragglers import (
     select_stragglers,
 )
 from skyledger.registry.scheduling.throughput import ThroughputMeter
+from skyledger.specs.stages import Dimension
 
 MAX_LISTED_PROBLEMS = 8
 MAX_LISTED_WORKERS = 8
@@ -77,8 +78,9 @@ class Scheduler:
                 self.attributor.record_failure(entry, now)
             case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == campaign.name:
                 self._refresh_blocks(campaign.graph.readers[seal.manifest.block])
+                self.queue.check_barrier_readers([seal.manifest.block])
             case BlockMatched(name, block) if name == campaign.name:
-                self.queue.add_matched_block(block)
+                self.queue.add_ready_block(block)
             case PendingReassignment(name, moves) if name == campaign.name:
                 self._refresh_blocks(move.block for move in moves if move.block in self.queue.unleased)
             case LedgerDelta():
@@ -101,6 +103,7 @@ class Scheduler:
 
     def handle_tick(self, now: float, *, can_checkpoint: bool) -> None:
         self.queue.update_throttle(can_checkpoint=can_checkpoint)
+        self.queue.update_ending_phases()
         is_backlogged = self.leases.job_count > 0 and self.queue.has_jobs  # A pause ends all leases.
         self.throughput.advance_time(now, self.leases.slot_count, is_backlogged=is_backlogged)
 
@@ -175,7 +178,7 @@ class Scheduler:
         """Add the overdue leases of `workers` to those to copy. Return whether there are any."""
         is_busy = self.queue.has_jobs
         overdue = find_overdue_leases(self.leases, workers, self.estimate_duration, now, is_busy=is_busy)
-        candidates = dict.fromkeys((*self._stragglers, *overdue))
+        candidates = dict.fromkeys((*self._stragglers, *filter(self._allows_copy, overdue)))
         is_limited = is_busy or any(self.estimate_duration(lease.block) is None for lease in candidates)
         stragglers = select_stragglers(self.leases, candidates, is_busy=is_limited)
         stragglers.sort(key=lambda lease: self.queue.ranks.get(lease.block, 0))
@@ -300,6 +303,10 @@ class Scheduler:
             return Estimate(mean_s, DEFAULT_P90_TO_MEAN_RATIO * mean_s)
         return estimate
 
+    def _allows_copy(self, lease: ActiveLease) -> bool:
+        """A survey job has no other job to compare its duration with, and may fill a machine."""
+        return self.campaign.graph.get_dimension(lease.block) is not Dimension.SURVEY
+
     def _is_obsolete(self, lease: ActiveLease, now: float) -> bool:
         """Return whether the lease may hang for a cause that an operator has removed since its grant."""
         ledger = self.campaign.ledger
@@ -327,7 +334,8 @@ class Scheduler:
             self.queue.start_rebuild()
             return
         blocks: set[int] = set()
-        for record in ledger.list_changed_records(base_sequence):
+        records = ledger.list_changed_records(base_sequence)
+        for record in records:
             if record.block in self.campaign.state.receipts:
                 blocks.update(readers[record.block])
             elif record.owner == self.campaign.site:
@@ -337,6 +345,7 @@ class Scheduler:
                 )
                 blocks.update({record.block} & self.queue.unleased.keys())
         self._refresh_blocks(sorted(blocks))
+        self.queue.check_barrier_readers(record.block for record in records if record.seal)
 
     def _follow_actions(self) -> None:
         campaign = self.campaign
@@ -353,6 +362,8 @@ class Scheduler:
                     for lease in self.leases:
                         lease.may_precede_update = True
                     self.queue.start_rebuild()  # Failed jobs get new attempts, and demands may differ.
+        if self._action_count < len(campaign.ledger.actions):
+            self.queue.check_barriers()  # An approval is an action.
         self._action_count = len(campaign.ledger.actions)
 
     def _refresh_blocks(self, blocks: Iterable[int]) -> None:

@@ -121,7 +121,7 @@ class WorkerBudget:
         if available_count * mean_s <= self._whole_block_s * slot_count:
             return available_count
         job_count = min(free, slot_count) * jobs_per_slot
-        if self._durations.graph.get_stage(block).sources:
+        if self._durations.graph.inputs[block]:
             job_count = max(job_count, self._patch_lease_s / mean_s)
         return min(available_count, max(1, int(job_count)))
 
