@@ -27,6 +27,7 @@ from skyledger.formats.rows_header import (
 )
 from skyledger.formats.software import select_named_records
 from skyledger.formats.table_summaries import build_summary_columns
+from skyledger.formats.usage import summarize_usage
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, Seal, hash_manifests
 from skyledger.protocol.storage import SealRequest
@@ -102,6 +103,7 @@ def build_manifest(
         version_counts=count_versions(table),
         reused_blocks=tuple(sorted({origin[:2] for origin in origins.values()})),
         record_count=len(records),
+        usage=summarize_usage(table, kinds),
     )
     return seal, contents
 

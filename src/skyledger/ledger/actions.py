@@ -9,6 +9,7 @@ from skyledger.protocol import control
 from skyledger.protocol.codec import decode_jobs
 from skyledger.protocol.control import AuditRecord, JobSet, SiteAction
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Dimension
 
 MAX_TEXT_LENGTH = 1000
 
@@ -42,7 +43,9 @@ def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | Non
     match record.action:
         case control.ExcludeJobs() | control.RaiseExclusionLimit() if not record.reason.strip():
             return "reason is empty; an exclusion needs one"
-        case control.ExcludeJobs(job_sets) | control.RetryJobs(job_sets):
+        case control.ExcludeJobs(job_sets):
+            return find_invalid_jobs(campaign.graph, job_sets) or _find_survey_job(campaign.graph, job_sets)
+        case control.RetryJobs(job_sets):
             return find_invalid_jobs(campaign.graph, job_sets)
         case control.RaiseExclusionLimit(fraction) if not campaign.max_excluded_fraction <= fraction <= 1:
             return f"max_excluded_fraction = {fraction:g}; expected {campaign.max_excluded_fraction:g} to 1"
@@ -80,6 +83,13 @@ def find_invalid_jobs(graph: BlockGraph, job_sets: Sequence[JobSet]) -> str | No
             decode_jobs(graph, job_set.block, job_set.jobs)
     except ValueError as error:
         return str(error)
+    return None
+
+
+def _find_survey_job(graph: BlockGraph, job_sets: Sequence[JobSet]) -> str | None:
+    for stage in (graph.get_stage(job_set.block) for job_set in job_sets):
+        if stage.dimension is Dimension.SURVEY:
+            return f"the job of the survey stage {stage.name} cannot be excluded"
     return None
 
 
