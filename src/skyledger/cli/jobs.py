@@ -13,7 +13,6 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     BandOption,
     CampaignOption,
-    StageOption,
     ClusterOption,
     DetectorOption,
     ExposureOption,
@@ -21,12 +20,13 @@ from skyledger.cli.common import (
     PatchOption,
     ReasonOption,
     SiteOption,
+    StageOption,
     print_diagnostic,
     print_json,
     run_as_operator,
 )
-from skyledger.client import triage
 from skyledger.cli.jobs_get import parse_job_name
+from skyledger.client import triage
 from skyledger.client.explanations import explain_named_jobs
 from skyledger.client.ids_file import read_ids_file
 from skyledger.client.jobs import Jobs, JobsClient, count_jobs, merge_job_sets

@@ -17,13 +17,13 @@ from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     BandOption,
     CampaignOption,
-    StageOption,
     ClusterOption,
     DetectorOption,
     ExposureOption,
     JsonOption,
     PatchOption,
     SiteOption,
+    StageOption,
     create_directory,
     print_diagnostic,
     print_json,
@@ -38,12 +38,12 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.protocol.operator import CampaignOutline
 from skyledger.formats.rows_header import POSITION_CAUSES, list_leaf_tables
 from skyledger.pipeline.loader import Pipeline, check_permission
 from skyledger.pipeline.own_files import OwnFiles
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.operator import CampaignOutline
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InfrastructureError, InputError, SkyledgerError
 from skyledger.worker.local_run import ClusterInputs, configure_stage, run_job

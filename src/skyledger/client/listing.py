@@ -8,8 +8,8 @@ import numpy as np
 from pyroaring import BitMap
 
 from skyledger.plan.expansion import PlanExpander
-from skyledger.plan.plan import Plan
 from skyledger.plan.job_keys import JobKeys, concatenate_keys
+from skyledger.plan.plan import Plan
 
 # Each listed block must be expanded, which takes tens of milliseconds in a year's plan.
 _MAX_LISTED_BLOCKS = 500

@@ -10,19 +10,19 @@ from pyroaring import BitMap
 
 from skyledger.client.ids_file import IdsFile, parse_ids_file
 from skyledger.client.lookup import (
+    describe_key_options,
     find_detector,
     find_exposure,
     find_images,
     find_patch_jobs,
     find_stage,
     match_bands,
-    describe_key_options,
 )
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
 from skyledger.plan.ranks import find_job_numbers
-from skyledger.plan.graph import BlockGraph
 from skyledger.specs.stages import Dimension, Stage
 from skyledger.system.errors import InputError
 
@@ -178,7 +178,8 @@ class _ImageMatcher:
         self._image_keys = np.array(keys, np.int64)
 
     def match_exposures(self) -> BoolArray:
-        return self._is_whole_exposure & self._is_exposure_allowed
+        is_match: BoolArray = self._is_whole_exposure & self._is_exposure_allowed
+        return is_match
 
     def match_images(self, exposure_index: IntArray, detector: IntArray) -> BoolArray:
         keys = exposure_index.astype(np.int64) * self._detector_count + detector

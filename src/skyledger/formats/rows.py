@@ -171,14 +171,16 @@ def _fill_provenance(records: Records, outcomes: Outcomes, stage: Stage) -> list
     """Set every field of `records` that does not describe an output, and return `Rows.string_ids`."""
     records["attempt"] = outcomes.attempt
     records["finished_at"] = outcomes.finished_at
-    string_ids, string_key = [], get_string_key(stage.dimension)
+    string_ids: list[str] = []
+    string_key = get_string_key(stage.dimension)
     for name in _PROVENANCE_FIELDS.intersection(records.dtype.names or ()):
         if (values := getattr(outcomes.provenance, name)) is None:
             raise ValueError(f"the provenance of stage {stage.name} lacks {name}")
         if name == string_key and np.asarray(values).dtype.kind not in "iu":
-            string_ids, values = np.unique(values, return_inverse=True)
+            strings, values = np.unique(values, return_inverse=True)
+            string_ids = list(map(str, strings))
         records[name] = values
-    return list(map(str, string_ids))
+    return string_ids
 
 
 def _get_shared_input(provenance: Provenance) -> SharedInput:
