@@ -17,7 +17,7 @@ DEEP_FIELD_FACTOR = 3.0
 
 def compute_depth(graph: BlockGraph, shard: int) -> float:
     """Return the shard's input images per patch job, to which a patch job's work is proportional."""
-    return sum(graph.job_counts[block] for block in graph.inputs[shard]) / graph.job_counts[shard]
+    return sum(graph.job_counts[block] for block in graph.shard_images[shard]) / graph.job_counts[shard]
 
 
 def sample_region(shards: Sequence[int]) -> Sequence[int]:
