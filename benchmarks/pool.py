@@ -20,8 +20,8 @@ from benchmarks.harness import Metrics, compare_contenders, create_parser, load_
 from benchmarks.outputs import SITE, build_image_batch, encode_outputs, hash_column, sync_file
 from skyledger.config.campaign import CampaignConfig
 from skyledger.pipeline import BatchResult, ImageBatch, PatchBatch
-from skyledger.pipeline.columns import PackedColumn
-from skyledger.pipeline.inputs import InputTable, PatchInputs
+from skyledger.pipeline.columns import InputColumn, PackedColumn
+from skyledger.pipeline.inputs import BatchInputs, InputTable, SourceInputs
 from skyledger.pipeline.synthetic import calibrate_images, stack_patches
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander, ShardInputs
@@ -74,12 +74,13 @@ class ShardTask:
     def run_patches(self) -> Counter[str]:
         expander = load_expander(self._directory)
         plan, exposures = expander.plan, expander.plan.exposures
-        columns: dict[str, PackedColumn] = {}
+        columns: dict[str, InputColumn] = {}
         with self._time_step("expand patches"):
             shard = expander.expand_shard(self._shard)
             band = exposures.get_bands(shard.exposure_index)
             table = InputTable(exposures.ids[shard.exposure_index], shard.detector, band, columns)
-            inputs = [PatchInputs(table, images) for images in np.split(shard.images, shard.offsets[1:-1])]
+            source = SourceInputs(table, np.split(shard.images, shard.offsets[1:-1]))
+            inputs = BatchInputs([source], shard.patches, is_shorthand=True)
             ra, dec = compute_centers(shard.patches, plan.patch_order)
         with self._time_step("read inputs"):
             columns[INPUT_NAME] = self._read_inputs(plan.graph, shard)

@@ -11,23 +11,35 @@ if TYPE_CHECKING:
     from skyledger.pipeline import (
         BatchResult,
         ExcludeJob,
+        ExposureBatch,
+        ExposureJob,
         ImageBatch,
         ImageJob,
         InputBatch,
+        JobInput,
+        PatchBandJob,
         PatchBatch,
         PatchInput,
         PatchJob,
+        SurveyBatch,
+        SurveyJob,
     )
 
 __all__ = [
     "BatchResult",
     "ExcludeJob",
+    "ExposureBatch",
+    "ExposureJob",
     "ImageBatch",
     "ImageJob",
     "InputBatch",
+    "JobInput",
+    "PatchBandJob",
     "PatchBatch",
     "PatchInput",
     "PatchJob",
+    "SurveyBatch",
+    "SurveyJob",
 ]
 
 

@@ -6,7 +6,7 @@ import numpy as np
 from skyledger import ImageBatch, PatchBatch
 from skyledger.config.pipeline import SyntheticPipeline
 from skyledger.pipeline.columns import PackedColumn
-from skyledger.pipeline.inputs import InputTable, PatchInputs
+from skyledger.pipeline.inputs import BatchInputs, InputTable, SourceInputs
 from skyledger.pipeline.synthetic import calibrate_images
 from skyledger.pipeline.synthetic.sky import compute_frames
 from skyledger.plan.healpix import compute_centers
@@ -49,5 +49,5 @@ def build_patch_batch(patches, order, images):
     rows = np.arange(len(records))
     column = PackedColumn(bytearray(records.tobytes()), np.arange(len(rows) + 1) * records.itemsize, rows)
     table = InputTable(images.exposure_id, images.detector, images.band, {"image": column})
-    inputs = [PatchInputs(table, group) for group in np.split(rows, len(patches))]
+    inputs = BatchInputs([SourceInputs(table, np.split(rows, len(patches)))], patches, is_shorthand=True)
     return PatchBatch(patches, *compute_centers(patches, order), inputs, order, "lyra", 1, images.parameters)

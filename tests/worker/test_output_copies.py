@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from skyledger import PatchBatch
-from skyledger.pipeline.inputs import PatchInputs
+from skyledger.pipeline.inputs import NO_INPUTS
 from skyledger.pipeline.loader import CallStyle, FunctionStage
 from skyledger.specs.pipeline import StageSpec
 from skyledger.worker.calls import StageJobs
@@ -39,7 +39,7 @@ def run_call(form, build_column, path, *, reuses_buffer):
     stage = FunctionStage(
         config, function, CallStyle.ASYNC_GENERATOR if form == "generator" else CallStyle.ASYNC
     )
-    batch = PatchBatch(np.arange(1), np.zeros(1), np.zeros(1), [PatchInputs(None, [])], 7, "lyra", 1, {})
+    batch = PatchBatch(np.arange(1), np.zeros(1), np.zeros(1), NO_INPUTS, 7, "lyra", 1, {})
     results = []
     asyncio.run(FunctionCall(StageJobs(stage, batch, np.arange(1)), results.append).run())
     assert not results[0].failures

@@ -1,4 +1,4 @@
-"""A patch job's view of its inputs.
+"""A job's view of its inputs.
 
 The worker fetches and verifies every input before the job starts. A read therefore never waits for the
 network and cannot fail, in a child process or on the event loop. Inputs are freed when the call ends.
@@ -10,15 +10,16 @@ import secrets
 import shutil
 import tempfile
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, ClassVar, overload
+from typing import Any, ClassVar, NamedTuple, overload
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
+from skyledger.formats.catalog import decode_table
 from skyledger.formats.columns import get_value_buffers
 from skyledger.pipeline.columns import InputColumn
 from skyledger.plan.arrays import IntArray
@@ -75,106 +76,226 @@ class InputCopies:
 
 @dataclass(frozen=True, slots=True, eq=False)
 class InputTable:
-    """The distinct images that a group of patch jobs reads, one per row."""
+    """The distinct jobs of one source stage that a lease reads, one per row.
 
-    exposure_id: NDArray[Any]
-    detector: NDArray[np.int16]
-    band: NDArray[np.str_]
-    columns: Mapping[str, InputColumn]
+    A key column is None if the source's dimension lacks that key.
+    """
+
+    exposure_id: NDArray[Any] | None
+    detector: NDArray[np.int16] | None
+    band: NDArray[np.str_] | None
+    columns: dict[str, InputColumn]  # By output name.
     detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
+    patch: NDArray[np.int64] | None = None
+    stage: str = "image"
 
-    def get_column(self, name: str) -> InputColumn:
+    @property
+    def keys(self) -> tuple[NDArray[Any] | None, ...]:
+        return self.exposure_id, self.detector, self.band, self.patch
+
+    def get_column(self, name: str | None) -> InputColumn:
         if name not in self.columns:
-            raise LookupError(f"{name!r} is not in pipeline.patch.inputs = {list(self.columns)}")
+            raise LookupError(
+                f"{name!r} is not in the stage's inputs from {self.stage!r}, which are {list(self.columns)}"
+            )
         return self.columns[name]
+
+    def read_batches(self, name: str | None, rows: IntArray) -> Iterator["InputBatch"]:
+        column = self.get_column(name)
+        while len(rows):
+            cumulative_sizes = column.sizes.take(rows[:MAX_BATCH_INPUTS]).cumsum()
+            input_count = max(1, int(cumulative_sizes.searchsorted(MAX_BATCH_BYTES, "right")))
+            batch_rows, rows = rows[:input_count], rows[input_count:]
+            keys = (None if key is None else key.take(batch_rows) for key in self.keys)
+            yield InputBatch(column.read_values(batch_rows), *keys)
 
 
 @dataclass(slots=True, eq=False)
-class PatchInput:
-    """One detector image that overlaps the patch."""
+class JobInput:
+    """One job of a source stage. A key is None if that stage's dimension lacks it.
 
-    exposure_id: int | str
-    detector: int
-    band: str
-    _table: InputTable = field(repr=False)
-    _image: int = field(repr=False)
-    _copies: InputCopies = field(repr=False)
+    The default of `name` is the OUTPUT of `job.inputs["STAGE.OUTPUT"]`. Any other input from STAGE is valid.
+    """
+
+    exposure_id: Any  # An int or a str.
+    detector: Any
+    band: Any
+    patch: Any
+    _inputs: "InputSequence" = field(repr=False)
+    _row: int = field(repr=False)
 
     @property
     def detector_name(self) -> str:
-        return self._table.detector_names.get(self.detector, "")
+        return self._inputs.table.detector_names.get(self.detector, "")
 
-    def read(self, name: str) -> bytes:
-        """Return the image job's output `name`."""
-        return self._table.get_column(name).read_value(self._image)
+    def read(self, name: str | None = None) -> bytes:
+        return self._inputs.get_column(name).read_value(self._row)
+
+    def read_table(self, name: str | None = None) -> pa.Table:
+        """Decode an output that was returned as a table. An empty catalog has no columns."""
+        return decode_table(contents) if (contents := self.read(name)) else pa.table({})
 
     def copy_to_file(self, name: str, path: str | Path) -> None:
-        """Write the image job's output `name` to `path`, without holding all of it in memory."""
-        self._table.get_column(name).copy_value(self._image, path)
+        """Write the output to `path`, without holding all of it in memory."""
+        self._inputs.get_column(name).copy_value(self._row, path)
 
     link_to_file = copy_to_file
 
-    def get_path(self, name: str) -> Path:
-        """Return this job's own file with the image job's output `name`. It is valid until the job ends."""
-        return self._copies.get_path(self._table.get_column(name), self._image)
+    def get_path(self, name: str | None = None) -> Path:
+        """Return this job's own file with the output. It is valid until the job ends."""
+        return self._inputs.copies.get_path(self._inputs.get_column(name), self._row)
 
     def stage_file(self, name: str, path: Path) -> None:
         """Create the file of `get_path` at `path`, which is in the job's directory."""
-        self._copies.create_file(self._table.get_column(name), self._image, path)
+        self._inputs.copies.create_file(self._inputs.get_column(name), self._row, path)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class InputBatch:
-    """Consecutive inputs of a patch job, as columns."""
+    """Consecutive inputs of a job, as columns. A key is None if the source's dimension lacks it."""
 
-    exposure_id: NDArray[Any]
-    detector: NDArray[np.int16]
-    band: NDArray[np.str_]
     data: pa.LargeBinaryArray
+    exposure_id: Any = None
+    detector: Any = None
+    band: Any = None
+    patch: Any = None
 
     def __len__(self) -> int:
-        return len(self.detector)
+        return len(self.data)
 
     def view_data(self, dtype: DTypeLike) -> NDArray[Any]:
         """Return the concatenated values of `data` as a one-dimensional array, without a copy."""
         return np.frombuffer(get_value_buffers(self.data)[0], dtype)
 
 
-class PatchInputs(Sequence[PatchInput]):
-    """The rows `images` of `table`. Items are created on access."""
+@dataclass(slots=True, eq=False, repr=False)
+class InputSequence(Sequence[JobInput]):
+    """The `rows` of `table`. Items are created on access."""
 
-    def __init__(self, table: InputTable, images: IntArray, copies: InputCopies | None = None) -> None:
-        self.copies = copies or InputCopies()
-        self._table = table
-        self._images = images
+    table: InputTable
+    rows: IntArray
+    copies: InputCopies
+    output: str | None = None  # The default name for reads.
 
     def __len__(self) -> int:
-        return len(self._images)
+        return len(self.rows)
 
     @overload
-    def __getitem__(self, index: int) -> PatchInput: ...
+    def __getitem__(self, index: int) -> JobInput: ...
 
     @overload
-    def __getitem__(self, index: slice) -> "PatchInputs": ...
+    def __getitem__(self, index: slice | str) -> "InputSequence": ...
 
-    def __getitem__(self, index: int | slice) -> "PatchInput | PatchInputs":
-        table = self._table
+    def __getitem__(self, index: int | slice | str) -> "JobInput | InputSequence":
+        """In the two-stage shorthand, `job.inputs` is this sequence, so it accepts "STAGE.OUTPUT" too."""
+        if isinstance(index, str):
+            return JobInputs([(self.table, self.rows)], self.copies)[index]
         if isinstance(index, slice):
-            return PatchInputs(table, self._images[index], self.copies)
-        image = self._images.item(index)
-        key = table.exposure_id.item(image), table.detector.item(image), table.band.item(image)
-        return PatchInput(*key, table, image, self.copies)
+            return InputSequence(self.table, self.rows[index], self.copies, self.output)
+        row = self.rows.item(index)
+        exposure_id, detector, band, patch = self.table.keys
+        return JobInput(
+            None if exposure_id is None else exposure_id.item(row),
+            None if detector is None else detector.item(row),
+            None if band is None else band.item(row),
+            None if patch is None else patch.item(row),
+            self,
+            row,
+        )
+
+    def get_column(self, name: str | None) -> InputColumn:
+        return self.table.get_column(name or self.output)
+
+    def read_batches(self, name: str | None = None) -> Iterator[InputBatch]:
+        """Stream an output of all items, in order and in batches of bounded size."""
+        return self.table.read_batches(name or self.output, self.rows)
+
+
+class JobInputs(Mapping[str, InputSequence]):
+    """One job's inputs, by "STAGE.OUTPUT"."""
+
+    def __init__(self, sources: Iterable[tuple[InputTable, IntArray]], copies: InputCopies) -> None:
+        self._inputs = {
+            f"{table.stage}.{name}": InputSequence(table, rows, copies, name)
+            for table, rows in sources
+            for name in table.columns
+        }
+
+    def __len__(self) -> int:
+        return len(self._inputs)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._inputs)
+
+    def __getitem__(self, name: str) -> InputSequence:
+        if name not in self._inputs:
+            raise KeyError(f"{name!r} is not in the stage's inputs = {list(self._inputs)}")
+        return self._inputs[name]
 
     def read_batches(self, name: str) -> Iterator[InputBatch]:
-        table, remaining = self._table, self._images
-        column = table.get_column(name)
-        while len(remaining):
-            cumulative_sizes = column.sizes.take(remaining[:MAX_BATCH_INPUTS]).cumsum()
-            input_count = max(1, int(cumulative_sizes.searchsorted(MAX_BATCH_BYTES, "right")))
-            images, remaining = remaining[:input_count], remaining[input_count:]
-            yield InputBatch(
-                table.exposure_id.take(images),
-                table.detector.take(images),
-                table.band.take(images),
-                column.read_values(images),
-            )
+        return self[name].read_batches()
+
+
+class SourceInputs(NamedTuple):
+    """What the jobs of a batch read from one source stage."""
+
+    table: InputTable
+    job_rows: Sequence[IntArray] | None  # None for a survey stage, whose only row every job reads.
+
+    def get_rows(self, index: int) -> IntArray:
+        return np.zeros(1, np.int64) if self.job_rows is None else self.job_rows[index]
+
+    def select_jobs(self, indexes: IntArray) -> "SourceInputs":
+        if (job_rows := self.job_rows) is None:
+            return self
+        return SourceInputs(self.table, [job_rows[index] for index in indexes.tolist()])
+
+
+@dataclass(slots=True, eq=False, repr=False)
+class BatchInputs(Sequence[Any]):
+    """Item `i` is the `inputs` of the batch's job `i`, and is created on access."""
+
+    sources: Sequence[SourceInputs]
+    job_numbers: IntArray  # Identify the jobs in `copies`, which all selections of a batch share.
+    is_shorthand: bool = False  # Whether an item is the only source's `InputSequence`, and not `JobInputs`.
+    copies: dict[int, InputCopies] = field(default_factory=dict)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The processes of a job's pool share its directories of copies. A worker's child has its own."""
+        numbers = self.job_numbers.tolist() if InputCopies.parent_directory else ()
+        copies = {number: self._open_copies(number) for number in numbers}
+        return BatchInputs, (self.sources, self.job_numbers, self.is_shorthand, copies)
+
+    def __len__(self) -> int:
+        return len(self.job_numbers)
+
+    def __getitem__(self, index: int | slice | str) -> Any:
+        """The index "STAGE.OUTPUT" selects that input of every job."""
+        if isinstance(index, str):
+            return [inputs[index] for inputs in self]
+        if isinstance(index, slice):
+            return self.select_jobs(np.arange(len(self))[index])
+        copies = self._open_copies(self.job_numbers.item(index))
+        sources = [(source.table, source.get_rows(index)) for source in self.sources]
+        return InputSequence(*sources[0], copies) if self.is_shorthand else JobInputs(sources, copies)
+
+    def select_jobs(self, indexes: IntArray) -> "BatchInputs":
+        if not self.sources:
+            return self
+        sources = [source.select_jobs(indexes) for source in self.sources]
+        return BatchInputs(sources, self.job_numbers[indexes], self.is_shorthand, self.copies)
+
+    def list_copies(self, indexes: IntArray) -> list[tuple[int, InputCopies]]:
+        """Return the position in `indexes` and the copies of each job whose inputs have been accessed."""
+        numbers = self.job_numbers[indexes].tolist() if self.copies else ()
+        return [(row, self.copies[number]) for row, number in enumerate(numbers) if number in self.copies]
+
+    def remove_copies(self, indexes: IntArray) -> None:
+        for _, copies in self.list_copies(indexes):
+            copies.remove_files()
+
+    def _open_copies(self, job_number: int) -> InputCopies:
+        return self.copies.get(job_number) or self.copies.setdefault(job_number, InputCopies())
+
+
+NO_INPUTS = BatchInputs((), np.arange(0))

@@ -1,35 +1,33 @@
 """Builds the batches of a block's jobs from the plan alone."""
 
-from typing import cast
-
-from skyledger.pipeline.inputs import PatchInputs
-from skyledger.pipeline.jobs import ImageBatch, PatchBatch
+from skyledger.pipeline.inputs import NO_INPUTS
+from skyledger.pipeline.jobs import Batch, ImageBatch, PatchBatch
 from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
-from skyledger.plan.healpix import compute_centers
+from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stages import Dimension
 
 
 def build_planned_batch(
     expander: PlanExpander, block: int, jobs: IntArray, pipeline: PipelineSpec, *, site: str, attempt: int
-) -> ImageBatch | PatchBatch:
-    """Blocks. Return a batch without patch inputs, which suffices for the paths of external inputs."""
-    stage = expander.plan.graph.get_stage(block)
+) -> Batch:
+    """Blocks. Return a batch without inputs."""
+    plan, stage = expander.plan, expander.plan.graph.get_stage(block)
     if stage.dimension is Dimension.DETECTOR:
         return build_image_batch(expander, block, jobs, pipeline, site=site, attempt=attempt)
-    patches, order = expander.expand_shard(block).patches[jobs], expander.plan.patch_order
-    no_inputs = cast(list[PatchInputs], [None] * len(jobs))
+    patches, order = expander.list_patches(block)[jobs], plan.patch_order
     settings = pipeline.get_parameters(stage.name), pipeline.stages[stage.name].external_inputs
     return PatchBatch(
         patches,
         *compute_centers(patches, order),
-        no_inputs,
+        NO_INPUTS,
         order,
         site,
         attempt,
         *settings,
+        input_radius_deg=plan.camera.detector_diameter_deg + compute_cell_radius_deg(order),
         stage_name=stage.name,
     )
 

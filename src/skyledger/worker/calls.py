@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skyledger.pipeline import ImageBatch, PatchBatch
+from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, Pipeline, Stage
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import convert_to_mib
@@ -21,7 +21,7 @@ class StageJobs:
     """The jobs at `indexes` of `batch`."""
 
     stage: Stage
-    batch: ImageBatch | PatchBatch
+    batch: Batch
     indexes: IntArray
 
     @property

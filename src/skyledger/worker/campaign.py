@@ -11,7 +11,8 @@ import numpy as np
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline import BatchResult, ExcludeJob
+from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
@@ -74,7 +75,7 @@ class CampaignRunner:
         self._memory_requests: list[MemoryRequest] = []
         # A machine runs one probe per stage at a time.
         self._excluded_probe_ids: deque[int] = deque(maxlen=len(plan.pipeline.stages))
-        self._preparer = LeasePreparer(plan, expander, context.site, partial(locate_outputs, context.stores))
+        self._preparer = LeasePreparer(expander, context.site, partial(locate_outputs, context.stores))
         self._file_checker = FileChecker(context, self._preparer, tasks)
         self._meter = FetchMeter()
         self._stager = InputStager(
@@ -247,14 +248,14 @@ class CampaignRunner:
                 )
 
         try:
-            batch, inputs = await self._preparer.prepare_batch(lease)
+            batch, sources, _ = await self._preparer.prepare_batch(lease)
             if lease.grant.exclusion_reason is not None:
                 self._exclude_jobs(lease, batch, lease.grant.exclusion_reason)
-            elif inputs is None:
+            elif not sources:
                 enqueue_ready_jobs(len(batch))
             else:
                 await self._stager.stage_lease(
-                    lease, inputs, enqueue_ready_jobs, partial(self._handle_fetch_error, lease)
+                    lease, sources, enqueue_ready_jobs, partial(self._handle_fetch_error, lease)
                 )
         except (UnreadableInputError, OSError) as error:
             self._handle_fetch_error(lease, error)
@@ -272,7 +273,7 @@ class CampaignRunner:
                 self._context.faults.suspend_worker(f"{error}; check this machine's routes to the stores")
         self._return_waiting_jobs(lease)
 
-    def _exclude_jobs(self, lease: LeaseState, batch: ImageBatch | PatchBatch, reason: str) -> None:
+    def _exclude_jobs(self, lease: LeaseState, batch: Batch, reason: str) -> None:
         converter = ResultConverter(batch, lease.pipeline.stages[batch.stage_name])
         for indexes in np.split(
             lease.take_waiting_jobs(len(batch)), range(MAX_CALL_JOBS, len(batch), MAX_CALL_JOBS)

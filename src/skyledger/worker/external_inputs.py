@@ -15,8 +15,8 @@ import numpy as np
 from cachetools import LRUCache
 
 from skyledger.formats.external import compute_file_key, normalize_path
-from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.external import MissingValueError, get_job_value, list_copy_paths
+from skyledger.pipeline.jobs import Batch
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import ExternalFile
 from skyledger.system.file_versions import FileVersion, get_file_version
@@ -59,9 +59,7 @@ class FileHasher:
         self._lock = threading.Lock()
         self.operation_count = 0  # It stops changing if a mount hangs.
 
-    def hash_job_files(
-        self, batch: ImageBatch | PatchBatch, index: int
-    ) -> dict[str, HashedFile] | ProcessError:
+    def hash_job_files(self, batch: Batch, index: int) -> dict[str, HashedFile] | ProcessError:
         """Blocks. Return the job's files by name, or the error that fails its attempt."""
         files = {}
         try:

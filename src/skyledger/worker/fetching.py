@@ -1,4 +1,4 @@
-"""Reads patch inputs from the stores: coalesced, in chunks of bounded size, and verified."""
+"""Reads a lease's inputs from the stores: coalesced, in chunks of bounded size, and verified."""
 
 import asyncio
 import hashlib
@@ -23,6 +23,7 @@ from skyledger.worker.metering import FetchMeter
 
 MAX_CHUNK_BYTES = 32 << 20  # Read at once, gaps included.
 MAX_GAP_BYTES = 8 << 10  # Reading over a gap of this size is cheaper than another range.
+MAX_CONCURRENT_BLOCK_READS = 32  # One chunk of a survey job's inputs spans hundreds of blocks.
 RETRY_DELAYS_S = (0.2, 0.8)
 
 _ResultT = TypeVar("_ResultT")
@@ -73,6 +74,11 @@ class ColumnFetcher:
         def write_values(chunk: _Chunk, buffers: list[list[Buffer]]) -> None:
             write(chunk.images, 0, self._extract_values(chunk, b"".join(chain.from_iterable(buffers))))
 
+        async def read_block(block: int, ranges: list[_Range]) -> list[Buffer]:
+            async with read_limit:
+                return await self._read_ranges(block, ranges)
+
+        read_limit = asyncio.Semaphore(MAX_CONCURRENT_BLOCK_READS)
         for chunk in await asyncio.to_thread(_plan_reads, self.packs, self.locations, images):
             if len(chunk.images) == 1:
                 await self.copy_value(chunk.images.item(0), partial(write, chunk.images))
@@ -80,7 +86,7 @@ class ColumnFetcher:
             # One read per block, so that a failure names its block.
             ranges = zip(self.blocks[chunk.first_images].tolist(), chunk.ranges, strict=True)
             buffers = await gather_results(
-                self._read_ranges(block, [item for _, item in items])
+                read_block(block, [item for _, item in items])
                 for block, items in groupby(ranges, itemgetter(0))
             )
             await asyncio.to_thread(write_values, chunk, buffers)

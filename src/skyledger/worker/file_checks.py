@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 
 from skyledger.net.rpc import RpcError
-from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.external import MissingValueError
+from skyledger.pipeline.jobs import Batch
 from skyledger.protocol.files import ExternalFile
 from skyledger.protocol.reuse import LIST_RECORDED_FILES, MatchRequest, RecordedFiles
 from skyledger.protocol.store import FIRST_BULK_LANE
@@ -99,9 +99,7 @@ class FileChecker:
             await asyncio.wait([task], timeout=1)
             idle_s = idle_s + 1 if self._hasher.operation_count == operation_count else 0
 
-    def _compare_files(
-        self, batch: ImageBatch | PatchBatch, index: int, files: dict[str, ExternalFile]
-    ) -> _Comparison:
+    def _compare_files(self, batch: Batch, index: int, files: dict[str, ExternalFile]) -> _Comparison:
         try:
             paths = batch[index].external_inputs
             is_unchanged = paths.keys() == files.keys() and all(

@@ -4,7 +4,7 @@ import asyncio
 import errno
 import pickle
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import aclosing
 from dataclasses import replace
 from functools import partial
@@ -57,7 +57,9 @@ class FunctionCall(SlotCall):
         self._function = group.stage.function
         self._is_async = group.stage.style is not CallStyle.SYNC
         # Encoding catalogs as Parquet takes too long for the event loop. Other calls run meanwhile.
-        self._converts_in_thread = self._is_async and isinstance(group.batch, PatchBatch)
+        self._converts_in_thread = self._is_async and (
+            isinstance(group.batch, PatchBatch) or bool(group.stage.config.tables)
+        )
         self._hooks = hooks or JobHooks()
         self._parameters = pickle.dumps(group.batch.parameters)
 
@@ -80,15 +82,15 @@ class FunctionCall(SlotCall):
             self._hooks.check_outcome()
             return self._isolate_error(error)
         finally:
-            self._remove_copies(self.group.indexes)
+            self.group.batch.inputs.remove_copies(self.group.indexes)
         return self.list_pending_jobs()
 
     async def _call_jobs(self) -> list[object]:
         """Return what each job of one time slice returned or raised."""
         get_time = asyncio.get_running_loop().time if self._is_async else time.monotonic
         deadline = get_time() + TIME_SLICE_S
-        returned = []
-        for index in self.group.indexes.tolist():
+        inputs, returned = self.group.batch.inputs, []
+        for row, index in enumerate(self.group.indexes.tolist()):
             try:
                 job = self.group.batch[index]
                 job.parameters = pickle.loads(self._parameters)  # An earlier job may have changed its copy.
@@ -105,7 +107,8 @@ class FunctionCall(SlotCall):
             self._hooks.check_outcome()
             if isinstance(returned[-1], BaseException) and not isinstance(returned[-1], ExcludeJob):
                 break  # The call's log then ends with this job's.
-            self._remove_copies((index,))
+            if inputs.copies:
+                inputs.remove_copies(self.group.indexes[row : row + 1])
             if not self._hooks.end_job() or get_time() >= deadline:
                 break
         return returned
@@ -147,26 +150,19 @@ class FunctionCall(SlotCall):
         batch.parameters = pickle.loads(self._parameters)
         return self._function(batch)
 
-    def _remove_copies(self, indexes: Iterable[int]) -> None:
-        if isinstance(batch := self.group.batch, PatchBatch):
-            for index in indexes:
-                batch.inputs[index].copies.remove_files()
-
     def _emit_results(self, rows: IntArray | slice, results: Results) -> None:
         """A job that could not get an input does not count, even if it caught the error."""
-        if isinstance(batch := self.group.batch, PatchBatch):
-            max_file_bytes = self._stage.config.max_file_bytes
-            for row, index in enumerate(results.indexes.tolist()):
-                copies = batch.inputs[index].copies
-                if (
-                    (error := copies.error)
-                    and error.errno == errno.EFBIG
-                    and copies.failed_bytes > max_file_bytes
-                ):
-                    results.exclusions.pop(row, None)
-                    results.add_error(row, f"get_path: an input exceeds max_file_bytes = {max_file_bytes}")
-                elif error:
-                    raise InfrastructureError(f"cannot copy an input under TMPDIR: {error.strerror}")
+        max_file_bytes = self._stage.config.max_file_bytes
+        for row, copies in self.group.batch.inputs.list_copies(results.indexes):
+            if (
+                (error := copies.error)
+                and error.errno == errno.EFBIG
+                and copies.failed_bytes > max_file_bytes
+            ):
+                results.exclusions.pop(row, None)
+                results.add_error(row, f"get_path: an input exceeds max_file_bytes = {max_file_bytes}")
+            elif error:
+                raise InfrastructureError(f"cannot copy an input under TMPDIR: {error.strerror}")
         super()._emit_results(rows, results)
 
     def _convert_jobs(self, returned: list[Any]) -> Results:

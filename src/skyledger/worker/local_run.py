@@ -31,7 +31,7 @@ from skyledger.worker.metering import FetchMeter
 from skyledger.worker.preparation import LeasePreparer
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.results import Results
-from skyledger.worker.staging import InputStager, LeaseInputs
+from skyledger.worker.staging import InputStager, LocatedSource
 
 
 class ClusterInputs(NamedTuple):
@@ -78,8 +78,8 @@ async def run_job(
         resources=resources,
     )
     lease = LeaseState(grant, expander.plan.graph.get_stage(job.block), pipeline.spec, 0.0)
-    preparer = LeasePreparer(expander.plan, expander, site, partial(_locate_inputs, source))
-    batch, inputs = await preparer.prepare_batch(lease)
+    preparer = LeasePreparer(expander, site, partial(_locate_inputs, source))
+    batch, inputs, _ = await preparer.prepare_batch(lease)
     results: list[Results] = []
     with unwrap_exception_groups():
         async with contextlib.AsyncExitStack() as stack:
@@ -98,13 +98,13 @@ async def run_job(
 
 
 async def _locate_inputs(
-    source: ClusterInputs | None, lease: LeaseState, blocks: IntArray, jobs: IntArray
+    source: ClusterInputs | None, lease: LeaseState, names: tuple[str, ...], blocks: IntArray, jobs: IntArray
 ) -> OutputLocations:
     assert source is not None
     records = await read_job_records(*source, list(map(JobRef, blocks.tolist(), jobs.tolist())))
     pack_indexes: dict[FileRef, int] = {}
     outputs = {}
-    for name in lease.stage_spec.inputs:
+    for name in names:
         positions, digests = np.zeros((3, len(records)), np.int64), [bytes(32)] * len(records)
         for row, record in enumerate(records):
             if output := record.outputs.get(name):
@@ -117,7 +117,7 @@ async def _locate_inputs(
 
 @contextlib.asynccontextmanager
 async def _stage_inputs(
-    client: OperatorClient, lease: LeaseState, inputs: LeaseInputs
+    client: OperatorClient, lease: LeaseState, inputs: list[LocatedSource]
 ) -> AsyncIterator[None]:
     def announce_job(ready_count: int) -> None:
         if len(lease.take_waiting_jobs(ready_count)) and not is_ready.done():

@@ -1,5 +1,6 @@
 """Finds the packs, offsets and checksums of a lease's inputs."""
 
+import asyncio
 from functools import partial
 
 import numpy as np
@@ -7,7 +8,6 @@ import numpy as np
 from skyledger.formats.locations import COLUMN_DTYPES, decode_locations
 from skyledger.formats.manifest import OutputColumns, OutputLocations
 from skyledger.plan.arrays import IntArray
-from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsRequest
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import process_items
@@ -18,10 +18,10 @@ MAX_CONCURRENT_MANIFESTS = 32
 
 
 async def locate_outputs(
-    stores: StoreClient, lease: LeaseState, blocks: IntArray, jobs: IntArray
+    stores: StoreClient, lease: LeaseState, names: tuple[str, ...], blocks: IntArray, jobs: IntArray
 ) -> OutputLocations:
-    """Return one row for each (block, job), with the packs of all input manifests in one list."""
-    manifests, names = lease.grant.inputs, lease.stage_spec.inputs
+    """Return one row for each (block, job), with the packs of all their manifests in one list."""
+    manifests = {manifest.block: manifest for manifest in lease.grant.inputs}
     outputs = {
         name: OutputColumns(*(np.empty(len(jobs), dtype) for dtype in COLUMN_DTYPES.values()))
         for name in names
@@ -29,16 +29,25 @@ async def locate_outputs(
     gathered = OutputLocations([], np.empty(len(jobs), np.bool_), outputs)
     batch_size = MAX_REQUEST_LOCATIONS // len(names)
 
-    async def read_manifest(manifest: FileRef) -> None:
-        block_rows = np.flatnonzero(blocks == manifest.block)
+    async def read_manifest(block_rows: IntArray) -> None:
+        manifest = manifests[blocks.item(block_rows.item(0))]
         for start in range(0, len(block_rows), batch_size):
             rows = block_rows[start : start + batch_size]
             request = LocationsRequest(manifest, names, jobs[rows].astype("<u4").tobytes())
             reply = await retry_read(manifest.block, partial(stores.read_locations, request))
             _copy_rows(decode_locations(reply), gathered, rows)
 
-    await process_items(read_manifest, manifests, MAX_CONCURRENT_MANIFESTS)
+    await process_items(read_manifest, await asyncio.to_thread(_group_rows, blocks), MAX_CONCURRENT_MANIFESTS)
     return gathered
+
+
+def _group_rows(blocks: IntArray) -> list[IntArray]:
+    """Return the rows of each distinct block. numpy sorts integers of up to 16 bits in linear time."""
+    if not len(blocks):
+        return []
+    labels = blocks - blocks.min()
+    rows = labels.astype(np.min_scalar_type(labels.max())).argsort(kind="stable")
+    return np.split(rows, np.flatnonzero(np.diff(labels[rows])) + 1)
 
 
 def _copy_rows(source: OutputLocations, target: OutputLocations, rows: IntArray) -> None:

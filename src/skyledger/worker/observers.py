@@ -8,8 +8,8 @@ from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import NamedTuple
 
-from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.external import MissingValueError
+from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import Pipeline, build_stage_context
 from skyledger.software.checks import AttemptChecker
 from skyledger.software.context import Context
@@ -145,7 +145,7 @@ def take_observations(results: Results) -> Layers:
     return layers
 
 
-def list_input_paths(config: StageSpec, batch: ImageBatch | PatchBatch) -> Sequence[str]:
+def list_input_paths(config: StageSpec, batch: Batch) -> Sequence[str]:
     """Return the jobs' own files, which no record has: `external_inputs`, and unchecked columns' paths."""
     columns = [name.removeprefix("row.") for name in config.unchecked_inputs if name.startswith("row.")]
     paths: list[object] = []

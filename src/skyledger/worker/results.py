@@ -17,8 +17,9 @@ from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
 from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES, TableSummary
 from skyledger.formats.table_leaves import count_leaf_rows, encode_table_leaf
-from skyledger.pipeline import BatchResult, ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
+from skyledger.pipeline.jobs import Batch
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.software.records import Record
 from skyledger.specs.pipeline import REFERENCE_COLUMN, StageSpec
@@ -88,7 +89,7 @@ _get_result_fields = attrgetter(*(item.name for item in fields(Results)))
 class ResultConverter:
     """Converts results for jobs of `batch`, which is a whole lease."""
 
-    batch: ImageBatch | PatchBatch
+    batch: Batch
     config: StageSpec
     # Takes the bytes of a table's rows in the patch, and raises `ProcessError` if they cannot be encoded.
     check_leaf_size: Callable[[int], None] | None = None

@@ -1,4 +1,4 @@
-"""Fetches each patch job's inputs shortly before it starts, and frees them when no staged job reads them.
+"""Fetches each job's inputs shortly before it starts, and frees them when no staged job reads them.
 
 A job is *staged* from the start of its fetch until it finishes. The slots limit the staged jobs, so the space
 for inputs does not depend on the size of a lease. Consecutive jobs keep the inputs that they share.
@@ -8,7 +8,7 @@ An output with large values goes to the worker's cache, and any other to a spool
 import asyncio
 import bisect
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -38,35 +38,46 @@ MAX_CONCURRENT_FETCHES = 4
 FetchError = UnreadableInputError | OSError
 
 
-class LeaseInputs(NamedTuple):
-    locations: OutputLocations  # One row for each image that the lease reads.
-    job_images: list[IntArray]  # The rows that each job reads.
-    columns: dict[str, InputColumn]  # The columns that the lease's batch reads. `InputStager` adds them.
+class LocatedSource(NamedTuple):
+    """What a lease reads from one source stage."""
+
+    locations: OutputLocations  # One row for each of that stage's jobs that the lease reads.
+    job_rows: Sequence[IntArray]  # The rows that each job of the lease reads.
+    columns: dict[str, InputColumn]  # The columns that the lease's batch reads. Their writers add them.
     blocks: IntArray  # The block of each row.
+
+    def create_fetcher(self, name: str, read_ranges: RangeReader, meter: FetchMeter) -> ColumnFetcher:
+        return ColumnFetcher(
+            read_ranges, meter, self.locations.packs, self.locations.outputs[name], self.blocks
+        )
+
+    def mark_rows(self, indexes: IntArray) -> BoolArray:
+        """Return whether each row is read by one of the jobs at `indexes`."""
+        is_needed = np.zeros(len(self.blocks), np.bool_)
+        for index in indexes.tolist():
+            is_needed[self.job_rows[index]] = True
+        return is_needed
+
+    def count_job_bytes(self) -> list[int]:
+        row_bytes = np.sum([output.size for output in self.locations.outputs.values()], axis=0)
+        return [row_bytes[rows].sum() for rows in self.job_rows]
 
 
 @dataclass(slots=True, eq=False)
 class _Staging:
     lease: LeaseState
-    inputs: LeaseInputs
-    image_bytes: IntArray
+    sources: Sequence[LocatedSource]
     on_ready: Callable[[int], None]
     on_error: Callable[[FetchError], None]
-    writers: list[SpoolWriter | CacheWriter] = field(default_factory=list)
+    writers: list[tuple[int, SpoolWriter | CacheWriter]] = field(default_factory=list)  # By source index.
     job_count: int = 0  # Staged, or finished and not yet evicted.
     is_fetching: bool = False
 
-    async def evict_other_jobs(self, indexes: IntArray) -> BoolArray:
-        """Return whether each image is read by one of the jobs at `indexes`."""
-        is_needed = await asyncio.to_thread(self._mark_images, indexes)
-        for writer in self.writers:
-            await writer.evict_images(is_needed)
-        return is_needed
-
-    def _mark_images(self, indexes: IntArray) -> BoolArray:
-        is_needed = np.zeros(len(self.image_bytes), np.bool_)
-        for index in indexes.tolist():
-            is_needed[self.inputs.job_images[index]] = True
+    async def evict_other_jobs(self, indexes: IntArray) -> list[BoolArray]:
+        """Return `mark_rows` of each source."""
+        is_needed = await asyncio.to_thread(list, (source.mark_rows(indexes) for source in self.sources))
+        for source_index, writer in self.writers:
+            await writer.evict_images(is_needed[source_index])
         return is_needed
 
 
@@ -88,10 +99,10 @@ class InputStager:
     def check_inputs(self, lease: LeaseState, indexes: IntArray) -> bool:
         """Return whether the cached inputs of the jobs at `indexes` are unchanged."""
         return all(
-            writer.check_images(staging.inputs.job_images[index])
+            writer.check_images(staging.sources[source_index].job_rows[index])
             for staging in self._stagings
             if staging.lease is lease
-            for writer in staging.writers
+            for source_index, writer in staging.writers
             if isinstance(writer, CacheWriter)
             for index in indexes.tolist()
         )
@@ -99,7 +110,7 @@ class InputStager:
     async def stage_lease(
         self,
         lease: LeaseState,
-        inputs: LeaseInputs,
+        sources: Sequence[LocatedSource],
         on_ready: Callable[[int], None],
         on_error: Callable[[FetchError], None],
     ) -> None:
@@ -107,27 +118,28 @@ class InputStager:
 
         `on_error` must give back the jobs that are not ready. Raises `OSError` if no file can be created.
         """
-        image_bytes = np.sum([output.size for output in inputs.locations.outputs.values()], axis=0)
-        staging = _Staging(lease, inputs, image_bytes, on_ready, on_error)
-        outputs = inputs.locations.outputs
-        spooled = {
-            name
-            for name, output in outputs.items()
-            if output.size.sum() <= MIN_CACHED_VALUE_BYTES * len(output.size)
+        staging = _Staging(lease, sources, on_ready, on_error)
+        fetchers = {
+            (index, name): source.create_fetcher(name, self._read_ranges, self._meter)
+            for index, source in enumerate(sources)
+            for name in source.locations.outputs
         }
-        byte_count = sum(int(outputs[name].size.sum()) for name in spooled)
+        spooled = {
+            key: total_bytes
+            for key, fetcher in fetchers.items()
+            if (total_bytes := int(fetcher.locations.size.sum()))
+            <= MIN_CACHED_VALUE_BYTES * len(fetcher.blocks)
+        }
+        byte_count, row_count = sum(spooled.values()), sum(len(source.blocks) for source in sources)
         is_in_memory = self._memory_bytes + byte_count <= MAX_MEMORY_BYTES
         is_small = is_in_memory and self._memory_bytes + byte_count <= PREFETCH_BYTES
-        is_spooled = len(spooled) == len(outputs)
-        is_whole = is_spooled and (is_small or byte_count <= TINY_VALUE_BYTES * len(image_bytes))
+        is_spooled = len(spooled) == len(fetchers)
+        is_whole = is_spooled and (is_small or byte_count <= TINY_VALUE_BYTES * row_count)
         self._memory_bytes += byte_count * is_in_memory
         try:
-            for name, output in outputs.items():
-                fetcher = ColumnFetcher(
-                    self._read_ranges, self._meter, inputs.locations.packs, output, inputs.blocks
-                )
+            for (index, name), fetcher in fetchers.items():
                 writer: SpoolWriter | CacheWriter
-                if name in spooled:
+                if (index, name) in spooled:
                     writer = await asyncio.to_thread(
                         SpoolWriter,
                         fetcher,
@@ -136,10 +148,10 @@ class InputStager:
                     )
                 else:
                     writer = CacheWriter(self._cache, await self._cache.open_directory(), fetcher)
-                staging.writers.append(writer)
-                inputs.columns[name] = writer.column
+                staging.writers.append((index, writer))
+                sources[index].columns[name] = writer.column
             if is_whole:
-                await self._fetch_images(staging, np.ones(len(image_bytes), np.bool_))
+                await self._fetch_images(staging, [np.ones(len(item.blocks), np.bool_) for item in sources])
                 on_ready(len(lease.jobs))
                 await asyncio.Future()
             await self._stage_in_steps(staging, PREFETCH_BYTES * (is_in_memory and is_spooled))
@@ -154,8 +166,8 @@ class InputStager:
 
     async def _stage_in_steps(self, staging: _Staging, prefetch_bytes: int) -> None:
         lease = staging.lease
-        job_bytes = (staging.image_bytes[images].sum() for images in staging.inputs.job_images)
-        offsets = np.append(0, np.cumsum(await asyncio.to_thread(list, job_bytes)))
+        job_bytes = await asyncio.to_thread(list, map(LocatedSource.count_job_bytes, staging.sources))
+        offsets = np.append(0, np.sum(job_bytes, axis=0).cumsum())
         slot_count = self._count_concurrent_jobs(lease.grant.resources)
         job_limit = slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
         job_limit += prefetch_bytes // max(1, int(np.diff(offsets).max()))
@@ -186,11 +198,11 @@ class InputStager:
             await self._fetch_images(staging, is_needed)
             staging.is_fetching = False
 
-    async def _fetch_images(self, staging: _Staging, is_needed: BoolArray) -> None:
+    async def _fetch_images(self, staging: _Staging, is_needed: list[BoolArray]) -> None:
         try:
             async with self._fetch_limit:
-                for writer in staging.writers:
-                    await writer.fetch_images(is_needed)
+                for source_index, writer in staging.writers:
+                    await writer.fetch_images(is_needed[source_index])
         except (UnreadableInputError, OSError) as error:
             staging.on_error(error)
 

@@ -41,8 +41,8 @@ def derive_seeds(first: NDArray[Any], *others: NDArray[Any] | int | str) -> Seed
     return seeds
 
 
-def draw_bits(seeds: Seeds, stream: Stream, count: int) -> NDArray[np.uint64]:
-    start = stream << _STREAM_BITS
+def draw_bits(seeds: Seeds, stream: Stream, count: int, skipped_count: int = 0) -> NDArray[np.uint64]:
+    start = (stream << _STREAM_BITS) + skipped_count
     counters = np.arange(start, start + count, dtype=np.uint64) * _GOLDEN_RATIO
     return _mix_bits(counters[:, None] + seeds)
 

@@ -8,8 +8,10 @@ from typing import Any
 import msgspec
 
 from skyledger.config.command import expand_placeholders, list_placeholders
-from skyledger.pipeline import ImageJob, PatchJob
+from skyledger.pipeline import JobInput, PatchJob
 from skyledger.pipeline.external import MissingValueError, get_job_value
+from skyledger.pipeline.inputs import InputSequence
+from skyledger.pipeline.jobs import Job
 from skyledger.pipeline.loader import CommandStage
 from skyledger.system.json_values import spell_non_finite_floats
 from skyledger.worker.failures import ProcessError
@@ -19,7 +21,7 @@ _OPTION_PREFIXES = ("-", "@")
 
 
 class ArgumentBuilder:
-    def __init__(self, stage: CommandStage, job: ImageJob | PatchJob, scratch_directory: Path) -> None:
+    def __init__(self, stage: CommandStage, job: Job, scratch_directory: Path) -> None:
         self._stage = stage
         self._job = job
         self._scratch_directory = scratch_directory
@@ -71,34 +73,49 @@ class ArgumentBuilder:
         job = self._job
         fields = {field.name: getattr(job, field.name) for field in dataclasses.fields(job)}
         fields["parameters"] = spell_non_finite_floats(dict(job.parameters))
-        if isinstance(job, ImageJob):
-            return fields | {"row": dict(job.row)}
-        inputs = [
-            {
-                "exposure_id": image.exposure_id,
-                "detector": image.detector,
-                "detector_name": image.detector_name,
-                "band": image.band,
-                "paths": {name: paths[index] for name, paths in self._input_paths.items()},
+        if "row" in fields:
+            fields["row"] = dict(fields["row"])
+        if isinstance(job, PatchJob):
+            fields["corners"] = job.corners
+        paths = self._input_paths
+        if isinstance(job.inputs, InputSequence):  # The two-stage shorthand.
+            fields["inputs"] = [
+                _describe_keys(item) | {"paths": {name: paths[name][index] for name in paths}}
+                for index, item in enumerate(job.inputs)
+            ]
+        else:
+            fields["inputs"] = {
+                name: [
+                    _describe_keys(item) | {"path": path}
+                    for item, path in zip(items, paths[name], strict=True)
+                ]
+                for name, items in job.inputs.items()
             }
-            for index, image in enumerate(job.inputs)
-        ]
-        return fields | {"corners": job.corners, "inputs": inputs}
+        return fields
 
     @cached_property
     def _input_paths(self) -> dict[str, list[str]]:
         """All of the stage's `inputs` get files, since a program may find one file by another's name."""
-        assert isinstance(self._job, PatchJob)
-        config, directory = self._stage.config, self._directory / "inputs"
-        directory.mkdir()
-        paths: dict[str, list[str]] = {name: [] for name in config.inputs}
-        for index, image in enumerate(self._job.inputs):
-            for name in config.inputs:
-                paths[name].append(f"{directory}/{index:06d}-{config.get_file_name(name)}")
-                image.stage_file(name, Path(paths[name][-1]))
+        config, paths = self._stage.config, {}
+        inputs: Any = self._job.inputs
+        for name in config.inputs:
+            source, _, output = name.rpartition(".")  # The shorthand names no source.
+            directory = self._directory / "inputs" / source
+            directory.mkdir(parents=True, exist_ok=True)
+            items, file_name = inputs[name] if source else inputs, config.file_names.get(name, output)
+            paths[name] = [f"{directory}/{index:06d}-{file_name}" for index in range(len(items))]
+            for item, path in zip(items, paths[name], strict=True):
+                item.stage_file(output, Path(path))
         return paths
 
     def _write_file(self, name: str, contents: bytes) -> Path:
         path = self._directory / name
         path.write_bytes(contents)
         return path
+
+
+def _describe_keys(item: JobInput) -> dict[str, Any]:
+    keys = {name: getattr(item, name) for name in ("exposure_id", "detector", "band", "patch")}
+    if item.detector is not None:
+        keys["detector_name"] = item.detector_name
+    return {name: value for name, value in keys.items() if value is not None}

@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline import ExcludeJob, PatchBatch
+from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
@@ -67,7 +68,7 @@ class CommandCall(IsolatedCall):
         return True
 
     async def _run_program(
-        self, stage: CommandStage, batch: ImageBatch | PatchBatch, child: ChildProcess
+        self, stage: CommandStage, batch: Batch, child: ChildProcess
     ) -> tuple[Exit, float]:
         """Return the outcome and the duration, or else raise `ProcessError`."""
         config, pipeline = stage.config, self.group.pipeline
@@ -132,9 +133,7 @@ async def _build_arguments(builder: ArgumentBuilder) -> list[str]:
         await asyncio.gather(thread, return_exceptions=True)
 
 
-def _read_results(
-    config: StageSpec, batch: ImageBatch | PatchBatch, directory: Path, log: str, byte_count: int
-) -> Results:
+def _read_results(config: StageSpec, batch: Batch, directory: Path, log: str, byte_count: int) -> Results:
     def read_output(name: str) -> bytes | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
@@ -155,5 +154,4 @@ def _read_results(
     except Exception as error:  # This is the worker's process, which no contents of a file may end.
         return converter.convert_job_results(np.arange(1), [error])
     finally:
-        if isinstance(batch, PatchBatch):  # An output may be a link to an input, so this comes last.
-            batch.inputs[0].copies.remove_files()
+        batch.inputs.remove_copies(np.arange(1))  # An output may be a link to an input, so this comes last.

@@ -21,8 +21,9 @@ from typing import NamedTuple
 import numpy as np
 import numpy.random
 
-from skyledger.pipeline import ExcludeJob, ImageBatch, PatchBatch
+from skyledger.pipeline import ExcludeJob
 from skyledger.pipeline.inputs import InputCopies
+from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.errors import InputError
@@ -57,7 +58,7 @@ class Setup(NamedTuple):
 
 class Request(NamedTuple):
     call_id: int
-    batch: ImageBatch | PatchBatch | None  # None cancels the call of an async function.
+    batch: Batch | None  # None cancels the call of an async function.
 
 
 class ReplyBatch(NamedTuple):
@@ -159,11 +160,11 @@ class _Server(JobHooks):
             else:
                 self._run_blocking_call(call_id, batch)
 
-    def _run_blocking_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+    def _run_blocking_call(self, call_id: int, batch: Batch) -> None:
         with contextlib.suppress(StopIteration):  # The function may start its own event loop.
             self._run_call(call_id, batch).send(None)
 
-    def _run_forked_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+    def _run_forked_call(self, call_id: int, batch: Batch) -> None:
         async def run_async_call(forker: JobForker) -> None:
             self._tasks[call_id] = task = asyncio.create_task(self._run_call(call_id, batch))
             await task
@@ -195,7 +196,7 @@ class _Server(JobHooks):
             elif task := self._tasks.pop(call_id, None):
                 task.cancel()
 
-    async def _run_call(self, call_id: int, batch: ImageBatch | PatchBatch) -> None:
+    async def _run_call(self, call_id: int, batch: Batch) -> None:
         def add_reply(reply: Reply) -> None:
             if meter:
                 self._send_replies([reply], meter.resident_bytes)

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
-from skyledger.pipeline import ImageBatch, PatchBatch
+from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import FunctionStage, Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import Resources
@@ -111,7 +111,7 @@ class FunctionProcess:
                 self._task.cancel()
 
     async def run_call(
-        self, batch: ImageBatch | PatchBatch, check_reply: ReplyCheck, on_results: ResultsCallback
+        self, batch: Batch, check_reply: ReplyCheck, on_results: ResultsCallback
     ) -> list[IntArray]:
         """Return and raise as `SlotCall.run`, and raise what `check_reply` raises.
 
