@@ -18,15 +18,18 @@ from skyledger.config.cluster import Role
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.control import ApproveStage
 from skyledger.protocol.operator import GET_STATUS, Status
 from skyledger.protocol.records import MoveReason, Release
 from skyledger.protocol.work import Lease
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.release.publish import publish_release
+from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.store.site_storage import GENERATION_FILE_COUNT
 from skyledger.system.clock import get_time
 from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.graphs import Graph
 from tests.simulation.hosts import CLUSTER_ID, Host, RegistryHost, StoreHost, WorkerHost
 from tests.simulation.invariants.files import StoreDisk
 from tests.simulation.invariants.ledger import CampaignFacts
@@ -37,8 +40,9 @@ from tests.simulation.invariants.outcome import (
     iterate_pending_repairs,
 )
 from tests.simulation.invariants.replicas import ReplicaChecker
+from tests.simulation.invariants.stages import GraphChecker, check_phases
 from tests.simulation.invariants.stalls import StallChecker
-from tests.simulation.invariants.violations import ViolationError
+from tests.simulation.invariants.violations import ViolationError, check_rule
 from tests.simulation.loop import SimulatedProcess, run_simulation
 from tests.simulation.mount import Mount, SharedFilesystem
 from tests.simulation.network import NetworkEvent, SimulatedFabric, SimulatedNetwork
@@ -234,12 +238,34 @@ class SimulatedCluster:
     async def publish_release(self, site: str = LYRA) -> Release:
         return await self._retry_command(partial(publish_release, campaign=self.campaign.spec.name), site)
 
+    async def wait_for_stage(self, stage_name: str) -> None:
+        await self.wait_until(
+            lambda: self.campaign.is_stage_accepted(stage_name), f"{stage_name} is accepted"
+        )
+
+    async def approve_stage(self, stage_name: str, site: str = LYRA) -> None:
+        await self.wait_for_stage(stage_name)
+        name, action = self.campaign.spec.name, ApproveStage(stage_name)
+        await self._retry_command(lambda client: client.commit_action(name, action), site)
+
+    async def verify_release(self, site: str = LYRA) -> None:
+        report, _ = await self._retry_command(
+            partial(verify_stored_release, campaign=self.campaign.spec.name), site
+        )
+        check_rule("P4", not report.problems, "the release does not verify: %s", report.problems)
+
     async def finish_campaign(self) -> Release:
         """Require a consistent release and restored copies, with no manual step."""
         await self.wait_for_acceptance()
         release = self.campaign.release or await self.publish_release()
         await self.wait_for_repairs()
-        check_accepted_manifests(self.monitor.files, self.campaign, self.plan)
+        if isinstance(graph := self.settings.stage_graph, Graph):
+            check_phases(graph, self.plan)
+            GraphChecker(
+                self.monitor.files, self.campaign, self.plan, graph, self.pipeline.attempts
+            ).check_stages()
+        else:
+            check_accepted_manifests(self.monitor.files, self.campaign, self.plan)
         check_exclusions(self.monitor.files, self.campaign, self.pipeline.is_bad_job)
         return release
 

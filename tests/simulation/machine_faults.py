@@ -21,7 +21,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.hosts import Host
 from tests.simulation.links import get_virtual_time
 from tests.simulation.loop import get_current_process
-from tests.simulation.pipeline import PERMANENT_FAILURE, JobKey
+from tests.simulation.pipeline import PERMANENT_FAILURE, JobKey, sum_key_numbers
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +57,7 @@ class MachineFaults:
         self._random = Random(f"machine-faults-{cluster.settings.seed}")
         self._start_times: dict[tuple[str, str], float] = {}  # Of the latest job, by campaign and worker.
         self._recovery_deadline = 0.0  # Retry delays double, so recovery takes at most as long as a fault.
-        self._started_stages: set[tuple[str, bool]] = set()  # Sites, each with whether the job was a patch's.
+        self._started_stages: set[tuple[str, str]] = set()  # Each is a site and a stage's name.
         self._no_success_times: dict[str, float] = {}  # By site: when it last lacked a success of a stage.
         cluster.pipeline.crash_hooks.append(self._record_start)
 
@@ -84,7 +84,7 @@ class MachineFaults:
         end_time = get_time() + 2 * PARTIAL_FAULT_SCALE * duration_s  # The delay between retries doubles.
         self._cluster.blocked_until = max(self._cluster.blocked_until, end_time)
         await self._fail_jobs(
-            lambda worker, key: worker.startswith(host.site) and sum(key) % 3 == 1,
+            lambda worker, key: worker.startswith(host.site) and sum_key_numbers(key) % 3 == 1,
             PARTIAL_FAULT_SCALE * duration_s,
             MISSING_FILE_ERROR,
         )
@@ -98,7 +98,7 @@ class MachineFaults:
         cluster = self._cluster
 
         def is_affected(worker: str, key: JobKey) -> bool:
-            if worker != f"{host.site}-worker-0" or sum(key) % 3:
+            if worker != f"{host.site}-worker-0" or sum_key_numbers(key) % 3:
                 return False
             started_at = self._start_times.get((cluster.campaign.spec.name, f"{host.site}-worker-1"))
             is_recent = started_at is not None and get_time() - started_at < ABSENCE_TIMEOUT_S / 2
@@ -172,14 +172,15 @@ class MachineFaults:
         graph, unfinished, succeeded = campaign.spec.graph, set(), set()
         for block, record in campaign.records.items():
             outcomes = cluster.monitor.registry.outcomes[campaign.spec.name, block, record.epoch]
-            success_count, is_patch = sum(map(any, outcomes.values())), graph.is_shard(block)
+            success_count, stage = sum(map(any, outcomes.values())), graph.get_stage_name(block)
             if len(outcomes) < graph.job_counts[block]:
-                unfinished.add((record.owner, is_patch))
-            has_inputs = not is_patch or campaign.spec.policy.keep_intermediates
+                unfinished.add((record.owner, stage))
+            has_inputs = not graph.inputs[block] or campaign.spec.policy.keep_intermediates
             if (has_inputs and 2 * success_count >= len(outcomes)) if record.seal else success_count:
-                succeeded.add((record.owner, is_patch))
+                succeeded.add((record.owner, stage))
         return sorted(site for site, _ in (unfinished & self._started_stages) - succeeded)
 
     def _record_start(self, key: JobKey) -> None:
-        self._started_stages.add((get_current_process().name.partition("-")[0], len(key) == 1))
+        stage = key[0] if isinstance(key[0], str) else self._cluster.plan.graph.stages[len(key) == 1].name
+        self._started_stages.add((get_current_process().name.partition("-")[0], stage))
         self._start_times[self._cluster.campaign.spec.name, get_current_process().name] = get_virtual_time()

@@ -9,13 +9,21 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.net.rpc import RpcError
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import control
+from skyledger.system.errors import InputError
 from tests.simulation.cluster import POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.faults import DURATIONS_S
+from tests.simulation.graphs import SURVEY
 
 logger = logging.getLogger(__name__)
 
 CANCELLED_CAMPAIGN = "dr0"
+
+
+def list_excludable_blocks(graph: BlockGraph) -> list[int]:
+    stages = map(graph.get_stage, range(graph.block_count))
+    return [block for block, stage in enumerate(stages) if stage.dimension != SURVEY and not stage.gathers]
 
 
 class RandomOperator:
@@ -59,6 +67,16 @@ class RandomOperator:
         finally:
             restoration.cancel()
 
+    async def approve_stages(self) -> None:
+        """Approve each accepted stage that needs it, after a random delay."""
+        while True:
+            await asyncio.sleep(self._random.uniform(0.2, 3))
+            for name, campaign in self._cluster.monitor.ledger.facts.items():
+                for stage, blocks in campaign.spec.graph.stage_blocks.items():
+                    if campaign.awaits_approval(blocks[0]) and campaign.is_stage_accepted(stage):
+                        with contextlib.suppress(InputError):  # The campaign may be closed.
+                            await self._attempt_action(control.ApproveStage(stage), campaign=name)
+
     async def _restore_service(self, disabled_site: str | None) -> None:
         """Undo what the ledger shows, since an action that timed out may take effect at any time."""
         while True:
@@ -95,7 +113,7 @@ class RandomOperator:
             await self._attempt_action(control.ResumeSite(site), site)
 
     async def _exclude_jobs(self, site: str, _duration_s: float) -> None:
-        blocks = self._random.sample(range(self._cluster.plan.graph.block_count), 3)
+        blocks = self._random.sample(list_excludable_blocks(self._cluster.plan.graph), 3)
         job_sets = [control.JobSet(block, BitMap([0]).serialize()) for block in blocks]
         await self._attempt_action(control.ExcludeJobs(job_sets[:2]), site)
         await self._attempt_action(control.RetryJobs(job_sets[1:]))

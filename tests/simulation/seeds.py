@@ -13,7 +13,9 @@ from skyledger.store.directory import MAX_FLAT_FILES
 from skyledger.system.concurrency import open_background_tasks
 from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.faults import FaultInjector
+from tests.simulation.graphs import GRAPHS, draw_graph
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.loop import SimulatedProcess
 from tests.simulation.machine_faults import MachineFaults
 from tests.simulation.operations import RandomOperator
 from tests.simulation.overload import Bottleneck, Overload, PowerLoss, run_overload
@@ -40,6 +42,9 @@ FIRST_SHAPED_SEED = 1_000_000
 SITE_COUNTS = (3, 3, 3, 4, 5)
 # The last pair exposes any code that still takes a name for a dimension.
 STAGE_NAMES = (("image", "patch"), ("calibrate", "measure"), ("patch", "image"))
+FIRST_GRAPH_SEED = 2_000_000  # From this seed, the pipeline is a random or a named `Graph`.
+GRAPH_SITE_COUNTS = (3, 3, 3, 3, 3, 4, 4, 5)
+NAMED_GRAPH_RATE = 0.3
 OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
 
@@ -51,7 +56,7 @@ class Profile(enum.Enum):
 
 
 def get_profile(seed: int) -> Profile:
-    if seed % OVERLOAD_INTERVAL == OVERLOAD_INTERVAL - 1:
+    if seed % OVERLOAD_INTERVAL == OVERLOAD_INTERVAL - 1 and seed < FIRST_GRAPH_SEED:
         return Profile.OVERLOAD
     return {8: Profile.PERMANENT, 9: Profile.MINORITY}.get(seed % 16, Profile.TRANSIENT)
 
@@ -106,6 +111,8 @@ def draw_settings(seed: int) -> Settings:
         max_logged_row_bytes=Random(f"spool-{seed}").choice(MAX_LOGGED_ROW_BYTES),
         storage_sites=tuple(Random(f"storage-{seed}").sample(SITES, STORAGE_SITE_COUNTS[seed % 7])),
     )
+    if seed >= FIRST_GRAPH_SEED:
+        return _draw_graph_settings(settings)
     return _draw_shape(settings) if seed >= FIRST_SHAPED_SEED else settings
 
 
@@ -120,6 +127,22 @@ def _draw_shape(settings: Settings) -> Settings:
         publish=random.choice((("coadd", "catalog"), ("weights", "coadd", "catalog"))),
     )
     return replace(settings, shares=shares, stage_graph=stage_graph, max_flat_files=max_flat_files)
+
+
+def _draw_graph_settings(settings: Settings) -> Settings:
+    """Use small sites, since the earlier seeds cover the layers that know no stages."""
+    random = Random(f"graph-{settings.seed}")
+    further_shares = random.choices((0, 0.2, 1), k=random.choice(GRAPH_SITE_COUNTS) - len(SITES))
+    graph = random.choice(list(GRAPHS.values())) if random.random() < NAMED_GRAPH_RATE else draw_graph(random)
+    return replace(
+        settings,
+        stage_graph=graph,
+        shares=(*settings.shares, *(share * max(settings.shares) for share in further_shares)),
+        registry_count=3,
+        store_count=min(settings.store_count, 3),
+        slot_count=2 * settings.slot_count,
+        has_finite_capacity=settings.has_finite_capacity and random.random() < 0.2,
+    )
 
 
 def run_seed(seed: int) -> SimulatedCluster:
@@ -142,13 +165,19 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
         Profile.PERMANENT: _run_permanent_faults,
         Profile.MINORITY: _run_minority_crashes,
     }[get_profile(cluster.settings.seed)]
+    if any(stage.needs_approval for stage in cluster.plan.graph.stages):
+        SimulatedProcess("approver").create_task(RandomOperator(cluster).approve_stages())
     injector = FaultInjector(cluster, random)
     if cluster.settings.policy.on_exhausted == "exclude":
         await _run_with_machine_faults(cluster, injector, run_faults(cluster, injector, random))
         return
     await run_faults(cluster, injector, random)
     await cluster.finish_campaign()
-    if get_profile(cluster.settings.seed) is Profile.TRANSIENT and cluster.settings.seed >= FIRST_SHAPED_SEED:
+    if cluster.settings.seed >= FIRST_GRAPH_SEED:
+        await cluster.verify_release()
+    elif (
+        get_profile(cluster.settings.seed) is Profile.TRANSIENT and cluster.settings.seed >= FIRST_SHAPED_SEED
+    ):
         await run_random_restore(cluster)
     # No fault of a seed justifies a permanent refusal.
     check_rule(
@@ -198,7 +227,10 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
     # Publication restores missing copies itself, which would hide a failure of the background repair.
     is_publication_deferred = loss_phase != "publication" and random.random() < 0.4
 
-    succession = RandomSuccession(cluster) if cluster.settings.seed % 32 in SUCCESSOR_SEEDS else None
+    has_successors = (
+        cluster.settings.seed % 32 in SUCCESSOR_SEEDS and cluster.settings.seed < FIRST_GRAPH_SEED
+    )
+    succession = RandomSuccession(cluster) if has_successors else None
 
     async def inject_faults(phase: str, fault_count: int, window_s: float) -> None:
         losses = [injector.inject_fault(site_loss, window_s)] if phase == loss_phase else []

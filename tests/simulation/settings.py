@@ -9,7 +9,7 @@ import numpy as np
 
 from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig, SyntheticExposures
 from skyledger.config.cluster import ClusterConfig, SiteConfig
-from skyledger.config.pipeline import resolve_pipeline
+from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import Camera
 from skyledger.plan.expansion import PlanExpander
@@ -20,6 +20,7 @@ from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.directory import MAX_FLAT_FILES
 from skyledger.worker.row_replication import MAX_LOGGED_ROW_BYTES
 from tests.simulation import pipeline
+from tests.simulation.graphs import Graph
 from tests.simulation.mount import LOOKUP_CACHE_S
 
 SITES = LYRA, WESTHAVEN, NORTHMOOR = ("lyra", "westhaven", "northmoor")
@@ -68,9 +69,14 @@ ASSUMED_MODULES = ("skyledger.blobs.", "skyledger.registry.stalls.")
 
 @dataclass(frozen=True)
 class StageGraph:
+    """A variant of the two-stage shorthand."""
+
     names: tuple[str, str] = ("image", "patch")
     inputs: tuple[str, ...] = pipeline.PIPELINE.patch.inputs
     publish: tuple[str, ...] = pipeline.PIPELINE.patch.publish
+
+    def build_config(self) -> PipelineConfig:
+        return pipeline.PIPELINE
 
     def build_pipeline(self) -> PipelineSpec:
         spec, replace_fields = resolve_pipeline(pipeline.PIPELINE), msgspec.structs.replace
@@ -97,7 +103,7 @@ class Settings:
     slot_count: int = 2
     plan_seed: int = 0
     exposure_count: int = SMALL_EXPOSURE_COUNT
-    stage_graph: StageGraph = DEFAULT_STAGE_GRAPH
+    stage_graph: StageGraph | Graph = DEFAULT_STAGE_GRAPH
     liveness_timeout_s: float = 180.0
     policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
     shares: tuple[float, ...] = (40, 35, 25)  # One for each site.
@@ -137,7 +143,9 @@ class Settings:
     def build_campaign_config(self, name: str) -> CampaignConfig:
         exposures = ExposuresConfig(synthetic=_describe_exposures(self.plan_seed, self.exposure_count))
         shares = dict(zip(self.sites, self.shares, strict=True))
-        return CampaignConfig(name, exposures, pipeline.PIPELINE, sky=SKY, shares=shares, policy=self.policy)
+        return CampaignConfig(
+            name, exposures, self.stage_graph.build_config(), sky=SKY, shares=shares, policy=self.policy
+        )
 
 
 def _describe_exposures(plan_seed: int, count: int) -> SyntheticExposures:
@@ -147,7 +155,9 @@ def _describe_exposures(plan_seed: int, count: int) -> SyntheticExposures:
 
 @functools.cache
 def build_small_plan(
-    plan_seed: int, exposure_count: int = SMALL_EXPOSURE_COUNT, stage_graph: StageGraph = DEFAULT_STAGE_GRAPH
+    plan_seed: int,
+    exposure_count: int = SMALL_EXPOSURE_COUNT,
+    stage_graph: StageGraph | Graph = DEFAULT_STAGE_GRAPH,
 ) -> Plan:
     """Return a strip of about seven shards or more, observed by a camera with two detectors."""
     square = np.array([(-0.15, -0.15), (0.15, -0.15), (0.15, 0.15), (-0.15, 0.15)])
@@ -171,3 +181,23 @@ def build_shared_expander(plan: Plan) -> PlanExpander:
     # `restrict_plan` changes only where blocks may run; their jobs are those of the unrestricted plan.
     graph = msgspec.structs.replace(plan.graph, site_sets=[], site_set_indexes=[])
     return PlanExpander(replace(plan, graph=graph))
+
+
+@functools.cache
+def list_overlaps(plan: Plan) -> list[dict[str, Any]]:
+    """Return the keys of every image and patch that overlap, from a two-stage plan of the same sky."""
+    exposures, overlaps = plan.exposures, []
+    reference = assemble_plan(exposures, plan.camera, SKY, DEFAULT_STAGE_GRAPH.build_pipeline())
+    expander = PlanExpander(reference)
+    for shard in map(expander.expand_shard, range(reference.graph.shard_count)):
+        for patch, image in zip(shard.patches.repeat(np.diff(shard.offsets)), shard.images, strict=True):
+            index = shard.exposure_index[image]
+            overlaps.append(
+                {
+                    "exposure_id": exposures.ids.item(index),
+                    "detector": shard.detector.item(image),
+                    "band": exposures.band_names[exposures.band_codes[index]],
+                    "patch": int(patch),
+                }
+            )
+    return overlaps

@@ -1,10 +1,11 @@
-"""R1, R5 to R8, R10, P2 and P4, checked on every transition of the ledger and every deleted file."""
+"""R1, R5 to R8, R10, R23, P2 and P4, checked on every transition of the ledger and every deleted file."""
 
 import math
 from typing import NamedTuple
 
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.control import (
+    ApproveStage,
     AuditRecord,
     Cancel,
     CommitAction,
@@ -36,6 +37,25 @@ class CampaignFacts(NamedTuple):
 
     def has_unaccepted_reader(self, block: int) -> bool:
         return not (self.is_superseded or all(map(self.get_manifest, self.spec.graph.readers[block])))
+
+    def list_input_blocks(self, block: int) -> list[int]:
+        """Return the ascending blocks that `block` reads, over both kinds of edge."""
+        return sorted([*self.spec.graph.inputs[block], *self.spec.graph.barrier_inputs[block]])
+
+    def find_repeating_block(self, block: int) -> int | None:
+        graph = self.spec.graph
+        name = graph.get_stage_name(block)
+        ranges = (graph.stage_blocks[stage.name] for stage in graph.stages if stage.repeats == name)
+        return next((blocks[graph.stage_blocks[name].index(block)] for blocks in ranges), None)
+
+    def is_stage_accepted(self, stage_name: str) -> bool:
+        return all(map(self.get_manifest, self.spec.graph.stage_blocks[stage_name]))
+
+    def awaits_approval(self, block: int) -> bool:
+        stage = self.spec.graph.get_stage(block)
+        return stage.needs_approval and all(
+            record.action != ApproveStage(stage.name) for record in self.actions
+        )
 
     def list_sources(self) -> list[str]:
         return [source.campaign for source in self.spec.reuse.sources] if self.spec.reuse else []
@@ -141,7 +161,16 @@ class LedgerChecker:
             file.kind == FileKind.PUBLISHED
             or campaign.spec.policy.keep_intermediates
             or campaign.has_unaccepted_reader(file.block)
+            or self._is_kept_for_repetition(campaign, file)
         )
+
+    def _is_kept_for_repetition(self, campaign: CampaignFacts, file: FileRef) -> bool:
+        """R8 keeps a pack for the stage that repeats its own, unless the ledger releases it unadopted."""
+        if (block := campaign.find_repeating_block(file.block)) is None or campaign.is_superseded:
+            return False
+        if (manifest := campaign.get_manifest(block)) is None:
+            return not campaign.records[file.block].drops_repeated_packs
+        return file in self._files.list_packs(manifest) and campaign.has_unaccepted_reader(block)
 
     def _retains_file(self, campaign: CampaignFacts, file: FileRef) -> bool:
         """R17.8: pruning spares every release, and whatever an unpruned campaign has accepted."""
@@ -242,6 +271,9 @@ class LedgerChecker:
             check_rule("P2", is_same, "accepted %s became %s", old, new)
         elif new.seal is not None:
             self._check_acceptance(proposal.site, old, after)
+            for source in before.spec.graph.barrier_inputs[block]:
+                is_readable = before.get_manifest(source) and not before.awaits_approval(source)
+                check_rule("R23.1", is_readable, "block %d is accepted before its input %d", block, source)
         else:
             self._check_revocation(proposal, before, after, block)
 
@@ -251,9 +283,14 @@ class LedgerChecker:
         claims = {(site, manifest.epoch), (header.site, header.epoch), (new.owner, new.epoch)}
         check_rule("R5", claims == {(old.owner, old.epoch)}, "%s of %s replaced %s", manifest, site, old)
         self._reuse.check_manifest(self._files.get_manifest(manifest))
-        inputs = [after.get_manifest(source) for source in after.spec.graph.inputs[old.block]]
+        inputs = [after.get_manifest(source) for source in after.list_input_blocks(old.block)]
         check_rule(
-            "R5", header.inputs == inputs, "%s read %s; accepted are %s", manifest, header.inputs, inputs
+            "R5",
+            sorted(header.inputs, key=lambda file: file.block) == inputs,
+            "%s read %s; accepted are %s",
+            manifest,
+            header.inputs,
+            inputs,
         )
         for file in self.list_needed_files(after, old.block):
             copies = self._files.count_synced_copies(file)
@@ -268,6 +305,11 @@ class LedgerChecker:
         check_rule("R7", isinstance(command, Reassign) and new.epoch > old.epoch, "%s became %s", old, new)
         for move in command.moves:
             check_rule("R7", before.records[move.block].epoch == move.expected_epoch, "%s is outdated", move)
+        has_cause = any(move.block == block for move in command.moves) or any(
+            after.records[source].epoch > before.records[source].epoch
+            for source in after.spec.graph.inputs[block]
+        )
+        check_rule("R23.2", has_cause, "block %d was revoked without a move of it or a local input", block)
         for reader in after.spec.graph.readers[block]:
             if before.records[reader].owner == old.owner:
                 is_raised = after.records[reader].epoch > before.records[reader].epoch

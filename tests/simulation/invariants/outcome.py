@@ -43,10 +43,12 @@ def check_exclusions(files: FileIndex, campaign: CampaignFacts, is_bad_job: Call
     graph = campaign.spec.graph
     for block in range(graph.block_count):
         names = list(graph.get_dimension(block).key_columns)
+        stage_names = [graph.get_stage_name(block)] * (len(graph.stages) > 2)  # Only a graph's keys have one.
         manifest = files.get_manifest(campaign.get_manifest(block))
         for row in manifest.read_columns([*names, "exclusion_reason"]).to_pylist():
             if (row["exclusion_reason"] or "").startswith(POLICY_REASON_PREFIX):
-                check_rule("R20", is_bad_job(tuple(map(row.get, names))), "a good job is excluded: %s", row)
+                key = (*stage_names, *map(row.get, names))
+                check_rule("R20", is_bad_job(key), "a good job is excluded: %s", row)
 
 
 def _read_coadds(files: FileIndex, manifest: FileRef) -> Iterator[tuple[int, list[ImageDigest]]]:

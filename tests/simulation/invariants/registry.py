@@ -89,10 +89,18 @@ class RegistryChecker:
                     )
 
     def check_inputs(self, site: str, view: CampaignFacts, block: int, inputs: list[FileRef]) -> None:
-        blocks = [manifest.block for manifest in inputs]
-        check_rule("R1", blocks == view.spec.graph.inputs[block], "block %d reads blocks %s", block, blocks)
+        blocks = sorted(manifest.block for manifest in inputs)
+        check_rule("R1", blocks == view.list_input_blocks(block), "block %d reads blocks %s", block, blocks)
         for manifest in inputs:
             record = view.records[manifest.block]
+            if manifest.block in view.spec.graph.barrier_inputs[block]:
+                check_rule(
+                    "approval", not view.awaits_approval(manifest.block), "%s reads %s", site, manifest
+                )
+                is_accepted = manifest == view.get_manifest(manifest.block)
+                check_rule(
+                    "R23.1", is_accepted, "%s reads %s across a barrier under %s", site, manifest, record
+                )
             local = self.manifests.get((view.spec.name, record.block, record.epoch))
             readable = view.get_manifest(record.block) or (local if record.owner == site else None)
             check_rule("R4", manifest == readable, "%s reads %s under %s", site, manifest, record)
