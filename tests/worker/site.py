@@ -157,7 +157,7 @@ class FakeSite:
         self, block: int, jobs: Iterable[int] | None = None, *, attempt: int = 1, **fields: object
     ) -> int:
         bitmap = BitMap(range(self.plan.graph.job_counts[block]) if jobs is None else jobs)
-        inputs = [self.manifests[source] for source in self.plan.graph.inputs[block]]
+        inputs = [self.manifests[source] for source in self.plan.graph.all_inputs[block]]
         lease_id = next(self._lease_ids)
         self._grants.append(
             Lease(lease_id, block, 1, bitmap.serialize(), attempt, inputs, attempt > 1, **fields)
@@ -194,7 +194,7 @@ class FakeSite:
             job_count=graph.job_counts[block],
             plan_digest=self.plan_file.digest,
             pipeline=self.plan.pipeline,
-            inputs=[self.manifests[source] for source in graph.inputs[block]],
+            inputs=[self.manifests[source] for source in graph.all_inputs[block]],
             log_indexes=[],
             registry_nodes=[],
         )

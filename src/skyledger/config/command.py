@@ -9,7 +9,7 @@ PIPELINE_PREFIX = "{pipeline}/"
 # The worker's own installation decides these, so they alone may be part of the program's name.
 SITE_PLACEHOLDERS = ("pipeline", "python")
 COMMAND_PLACEHOLDERS = (*SITE_PLACEHOLDERS, "scratch", "job_file")  # The others are values of the job.
-_COMMON_PLACEHOLDERS = ("site", "attempt", "ra", "dec")
+_COMMON_PLACEHOLDERS = ("site", "attempt", "stage", "ra", "dec")
 IMAGE_PLACEHOLDERS = (
     *_COMMON_PLACEHOLDERS,
     "exposure_id",
@@ -23,8 +23,8 @@ IMAGE_PLACEHOLDERS = (
 PATCH_PLACEHOLDERS = (*_COMMON_PLACEHOLDERS, "patch", "order", "corners")
 JOB_PLACEHOLDERS = {
     Dimension.DETECTOR: IMAGE_PLACEHOLDERS,
-    Dimension.EXPOSURE: (*_COMMON_PLACEHOLDERS, "exposure_id", "band", "rotation", "mjd"),
-    Dimension.SURVEY: ("site", "attempt"),
+    Dimension.EXPOSURE: (*_COMMON_PLACEHOLDERS, "exposure_id", "band", "rotation", "mjd", "row.COLUMN"),
+    Dimension.SURVEY: ("site", "attempt", "stage"),
     Dimension.PATCH_BAND: (*PATCH_PLACEHOLDERS, "band"),
     Dimension.PATCH: PATCH_PLACEHOLDERS,
 }

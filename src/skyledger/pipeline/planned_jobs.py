@@ -1,49 +1,50 @@
 """Builds the batches of a block's jobs from the plan alone."""
 
+from typing import Any
+
+import numpy as np
+
 from skyledger.pipeline.inputs import NO_INPUTS
-from skyledger.pipeline.jobs import Batch, ImageBatch, PatchBatch
+from skyledger.pipeline.jobs import Batch, ExposureBatch, ImageBatch, PatchBatch, SurveyBatch
 from skyledger.pipeline.rows import RowColumn
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
+from skyledger.plan.images import convert_to_ra_dec
+from skyledger.plan.sphere import convert_to_degrees
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.specs.stages import Dimension
 
 
 def build_planned_batch(
     expander: PlanExpander, block: int, jobs: IntArray, pipeline: PipelineSpec, *, site: str, attempt: int
 ) -> Batch:
     """Blocks. Return a batch without inputs."""
-    plan, stage = expander.plan, expander.plan.graph.get_stage(block)
-    if stage.dimension is Dimension.DETECTOR:
-        return build_image_batch(expander, block, jobs, pipeline, site=site, attempt=attempt)
-    patches, order = expander.list_patches(block)[jobs], plan.patch_order
-    settings = pipeline.get_parameters(stage.name), pipeline.stages[stage.name].external_inputs
-    return PatchBatch(
-        patches,
-        *compute_centers(patches, order),
-        NO_INPUTS,
-        order,
-        site,
-        attempt,
-        *settings,
-        input_radius_deg=plan.camera.detector_diameter_deg + compute_cell_radius_deg(order),
-        stage_name=stage.name,
-    )
-
-
-def build_image_batch(
-    expander: PlanExpander, block: int, jobs: IntArray, pipeline: PipelineSpec, *, site: str, attempt: int
-) -> ImageBatch:
-    images, stage_name = expander.expand_image_block(block), expander.plan.graph.get_stage_name(block)
-    exposure_index, detector = images.exposure_index[jobs], images.detector[jobs]
-    return ImageBatch(
-        **vars(expander.describe_images(exposure_index, detector)),
-        site=site,
-        attempt=attempt,
-        parameters=pipeline.get_parameters(stage_name),
-        row=RowColumn(expander.plan.rows, exposure_index, detector),
-        detector_names=expander.plan.camera.names_by_number,
-        external_input_specs=pipeline.stages[stage_name].external_inputs,
-        stage_name=stage_name,
+    plan, stage_name = expander.plan, expander.plan.graph.get_stage_name(block)
+    keys = expander.expand_jobs(block).select_rows(jobs)
+    fields: dict[str, Any] = {
+        "site": site,
+        "attempt": attempt,
+        "parameters": pipeline.get_parameters(stage_name),
+        "inputs": NO_INPUTS,
+        "external_input_specs": pipeline.stages[stage_name].external_inputs,
+        "stage_name": stage_name,
+    }
+    if keys.patch is not None:
+        fields |= keys.describe_keys(plan)
+        fields["ra"], fields["dec"] = compute_centers(keys.patch, plan.patch_order)
+        radius_deg = plan.camera.detector_diameter_deg + compute_cell_radius_deg(plan.patch_order)
+        return PatchBatch(order=plan.patch_order, input_radius_deg=radius_deg, **fields)
+    if (rows := keys.exposure_index) is None:
+        return SurveyBatch(**fields)
+    if keys.detector is not None:
+        fields |= vars(expander.describe_images(rows, keys.detector))
+        row = RowColumn(plan.rows, rows, keys.detector.astype(np.int16, copy=False))
+        return ImageBatch(row=row, detector_names=plan.camera.names_by_number, **fields)
+    fields |= keys.describe_keys(plan)
+    fields["ra"], fields["dec"] = convert_to_ra_dec(plan.exposures.compute_axes(rows)[2])
+    return ExposureBatch(
+        rotation=convert_to_degrees(plan.exposures.rotation[rows].astype(np.uint32)),
+        mjd=plan.exposures.mjd[rows],
+        row=RowColumn(plan.rows, rows, np.zeros(len(rows), np.int16)),
+        **fields,
     )

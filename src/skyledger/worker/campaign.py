@@ -21,6 +21,7 @@ from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import WorkerCapacity, convert_to_mib
 from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest, hash_pipeline
 from skyledger.software.records import Record
+from skyledger.specs.stages import Dimension
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
@@ -35,6 +36,7 @@ from skyledger.worker.outbox import Outbox
 from skyledger.worker.polling import MIN_POLL_INTERVAL_S
 from skyledger.worker.preparation import LeasePreparer
 from skyledger.worker.results import ResultConverter, Results
+from skyledger.worker.shared_inputs import SharedInputs
 from skyledger.worker.slots import MAX_CALL_JOBS, SlotPool
 from skyledger.worker.staging import FetchError, InputStager
 from skyledger.worker.versions import VersionTracker
@@ -75,9 +77,12 @@ class CampaignRunner:
         self._memory_requests: list[MemoryRequest] = []
         # A machine runs one probe per stage at a time.
         self._excluded_probe_ids: deque[int] = deque(maxlen=len(plan.pipeline.stages))
-        self._preparer = LeasePreparer(expander, context.site, partial(locate_outputs, context.stores))
-        self._file_checker = FileChecker(context, self._preparer, tasks)
         self._meter = FetchMeter()
+        shared_inputs = SharedInputs(context.stores.read_ranges, self._meter)
+        self._preparer = LeasePreparer(
+            expander, context.site, partial(locate_outputs, context.stores), shared_inputs
+        )
+        self._file_checker = FileChecker(context, self._preparer, tasks)
         self._stager = InputStager(
             context.stores.read_ranges, context.slot_count, context.resources, self._meter
         )
@@ -149,6 +154,8 @@ class CampaignRunner:
             self._return_indexes(lease, results.indexes)
             self._return_unstarted_jobs()  # Unstarted jobs may have been given the same input files.
             return
+        if lease.stage.dimension is Dimension.SURVEY and results.exclusions:
+            results.add_error(0, f"a survey job cannot be excluded: {results.exclusions.pop(0)}")
         if message := next(filter(is_infrastructure_error, results.failures.values()), None):
             self._context.faults.suspend_worker(message.partition("\n")[0])
         if lease.grant.is_probe and results.exclusions:
@@ -241,16 +248,21 @@ class CampaignRunner:
     async def _prepare_lease(self, lease: LeaseState, pipeline: Pipeline | None) -> None:
         def enqueue_ready_jobs(ready_count: int) -> None:
             assert pipeline is not None
-            if len(indexes := lease.take_waiting_jobs(ready_count)):
+            indexes = lease.take_waiting_jobs(ready_count)
+            if exclusions:
+                is_excluded = np.isin(indexes, list(exclusions))
+                excluded, indexes = indexes[is_excluded], indexes[~is_excluded]
+                self._exclude_jobs(lease, batch, excluded, exclusions.__getitem__)
+            if len(indexes):
                 stage = pipeline.stages[batch.stage_name]
                 self.enqueue_jobs(
                     JobGroup(stage, batch, indexes, lease, pipeline, len(indexes)), is_first=False
                 )
 
         try:
-            batch, sources, _ = await self._preparer.prepare_batch(lease)
-            if lease.grant.exclusion_reason is not None:
-                self._exclude_jobs(lease, batch, lease.grant.exclusion_reason)
+            batch, sources, exclusions = await self._preparer.prepare_batch(lease)
+            if (reason := lease.grant.exclusion_reason) is not None:
+                self._exclude_jobs(lease, batch, lease.take_waiting_jobs(len(batch)), lambda _: reason)
             elif not sources:
                 enqueue_ready_jobs(len(batch))
             else:
@@ -273,13 +285,14 @@ class CampaignRunner:
                 self._context.faults.suspend_worker(f"{error}; check this machine's routes to the stores")
         self._return_waiting_jobs(lease)
 
-    def _exclude_jobs(self, lease: LeaseState, batch: Batch, reason: str) -> None:
-        converter = ResultConverter(batch, lease.pipeline.stages[batch.stage_name])
-        for indexes in np.split(
-            lease.take_waiting_jobs(len(batch)), range(MAX_CALL_JOBS, len(batch), MAX_CALL_JOBS)
-        ):
-            result = BatchResult({}, [ExcludeJob(reason)] * len(indexes))
-            self.accept_results(lease, converter.convert_batch_result(indexes, result), 0.0)
+    def _exclude_jobs(
+        self, lease: LeaseState, batch: Batch, indexes: IntArray, get_reason: Callable[[int], str]
+    ) -> None:
+        converter = ResultConverter(batch, lease.stage_spec)
+        for start in range(0, len(indexes), MAX_CALL_JOBS):
+            part = indexes[start : start + MAX_CALL_JOBS]
+            result = BatchResult({}, [ExcludeJob(get_reason(index)) for index in part.tolist()])
+            self.accept_results(lease, converter.convert_batch_result(part, result), 0.0)
 
     def _cancel_lease(self, lease: LeaseState) -> None:
         self._table.cancel_lease(lease)

@@ -19,7 +19,6 @@ from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.software import SYNTHETIC_DIGEST, RecordDetail, SoftwareUse
 from skyledger.protocol.work import Completion, Failure, LeasedExclusion
 from skyledger.software.records import Record
-from skyledger.specs.stages import Dimension
 from skyledger.system.disk import Buffer
 from skyledger.worker.leases import LeaseState, encode_jobs
 from skyledger.worker.record_uploads import describe_record_file
@@ -214,11 +213,11 @@ def build_failures(
 
 
 def _format_label(lease: LeaseState, index: int) -> str:
-    provenance = lease.provenance
-    if lease.stage.dimension is Dimension.PATCH:
-        return f"patch {provenance['patch'][index]}"
-    detector = lease.detector_labels[provenance["detector"].item(index)]
-    return f"exposure {provenance['exposure_id'][index]} detector {detector}"
+    words: list[object] = [] if lease.pipeline.is_shorthand else [lease.stage.name]
+    for name in lease.stage.dimension.key_columns:
+        value = lease.provenance[name].item(index)
+        words += [name.removesuffix("_id"), lease.detector_labels[value] if name == "detector" else value]
+    return " ".join(map(str, words))
 
 
 def _select_outcomes(results: Results) -> IntArray:

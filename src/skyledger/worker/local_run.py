@@ -23,19 +23,21 @@ from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import Resources, convert_to_mib
 from skyledger.protocol.work import Lease
 from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.disk import Buffer
 from skyledger.system.errors import InputError, SkyledgerError, unwrap_exception_groups
 from skyledger.worker.calls import JobGroup
-from skyledger.worker.fetching import UnreadableInputError
+from skyledger.worker.fetching import RangeReader, UnreadableInputError
 from skyledger.worker.leases import LeaseState, encode_jobs
 from skyledger.worker.metering import FetchMeter
 from skyledger.worker.preparation import LeasePreparer
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.results import Results
+from skyledger.worker.shared_inputs import SharedInputs
 from skyledger.worker.staging import InputStager, LocatedSource
 
 
 class ClusterInputs(NamedTuple):
-    """An operator's access to a patch job's inputs, which may be at any site and unaccepted."""
+    """An operator's access to a job's inputs, which may be at any site and unaccepted."""
 
     client: OperatorClient
     campaign: str
@@ -63,7 +65,7 @@ async def run_job(
     site: str,
     source: ClusterInputs | None = None,
 ) -> Results:
-    """`pipeline` has only the job's stage. A patch job needs `source`."""
+    """`pipeline` has only the job's stage. A job with inputs needs `source`."""
     (stage,) = pipeline.stages.values()
     config = stage.config
     resources = Resources(config.cores or 0, convert_to_mib(config.max_memory_gb or config.memory_gb))
@@ -78,13 +80,20 @@ async def run_job(
         resources=resources,
     )
     lease = LeaseState(grant, expander.plan.graph.get_stage(job.block), pipeline.spec, 0.0)
-    preparer = LeasePreparer(expander, site, partial(_locate_inputs, source))
-    batch, inputs, _ = await preparer.prepare_batch(lease)
+    read_ranges = partial(_read_ranges, source)
+    shared_inputs = SharedInputs(read_ranges, FetchMeter())
+    preparer = LeasePreparer(expander, site, partial(_locate_inputs, source), shared_inputs)
+    try:
+        batch, inputs, exclusions = await preparer.prepare_batch(lease)
+    except UnreadableInputError as error:
+        raise SkyledgerError(str(error)) from error
+    if exclusions:
+        return Results(np.arange(1), exclusions=exclusions)
     results: list[Results] = []
     with unwrap_exception_groups():
         async with contextlib.AsyncExitStack() as stack:
-            if inputs and source:
-                await stack.enter_async_context(_stage_inputs(source.client, lease, inputs))
+            if inputs:
+                await stack.enter_async_context(_stage_inputs(read_ranges, lease, inputs))
             async with asyncio.TaskGroup() as tasks:
                 is_interactive = pipeline.uses_debugger or isinstance(stage, FunctionStage)
                 runner = AttemptRunner(
@@ -95,6 +104,11 @@ async def run_job(
                 await runner.create_call(group, results.append).run()
                 runner.start_drain()
     return results[0]
+
+
+async def _read_ranges(source: ClusterInputs | None, ranges: list[tuple[FileRef, int, int]]) -> list[Buffer]:
+    assert source is not None
+    return await source.client.stores.read_ranges(ranges, sites=list(source.client.cluster.sites))
 
 
 async def _locate_inputs(
@@ -117,14 +131,13 @@ async def _locate_inputs(
 
 @contextlib.asynccontextmanager
 async def _stage_inputs(
-    client: OperatorClient, lease: LeaseState, inputs: list[LocatedSource]
+    read_ranges: RangeReader, lease: LeaseState, inputs: list[LocatedSource]
 ) -> AsyncIterator[None]:
     def announce_job(ready_count: int) -> None:
         if len(lease.take_waiting_jobs(ready_count)) and not is_ready.done():
             is_ready.set_result(None)
 
     is_ready = asyncio.Future[None]()
-    read_ranges = partial(client.stores.read_ranges, sites=list(client.cluster.sites))
     stager = InputStager(read_ranges, 1, lease.grant.resources, FetchMeter())
     async with contextlib.aclosing(stager), open_background_tasks() as start_task:
         start_task(stager.stage_lease(lease, inputs, announce_job, is_ready.set_exception))

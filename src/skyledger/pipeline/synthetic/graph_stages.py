@@ -41,7 +41,7 @@ def generate_outputs(batch: Batch, _job_seeds: Seeds, noise_seeds: Seeds) -> dic
     for name, size in sizes.items():
         outputs[name] = data[:, start : start + size]
         start += size
-    for name in batch.parameters["tables"]:
+    for name in batch.parameters["table_outputs"]:
         outputs[name] = _build_tables(batch, derive_seeds(seeds, name))
     return outputs
 

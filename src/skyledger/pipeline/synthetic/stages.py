@@ -58,7 +58,7 @@ def run_stage(batch: Batch) -> BatchResult:
 async def run_stage_with_sleep(batch: Batch) -> AsyncIterator[BatchResult]:
     parameters, job_seeds = batch.parameters, derive_job_seeds(batch)
     byte_count = len(batch) * sum(parameters["output_bytes"].values()) + _estimate_input_bytes(batch)
-    is_small = byte_count <= MAX_INLINE_BYTES and not parameters["tables"]
+    is_small = byte_count <= MAX_INLINE_BYTES and not parameters["table_outputs"]
     async for result in _run_jobs_with_sleep(
         generate_outputs, batch, job_seeds, parameters["seconds"], is_small=is_small
     ):

@@ -87,9 +87,9 @@ class ArgumentBuilder:
             fields["inputs"] = {
                 name: [
                     _describe_keys(item) | {"path": path}
-                    for item, path in zip(items, paths[name], strict=True)
+                    for item, path in zip(job.inputs[name], paths[name], strict=True)
                 ]
-                for name, items in job.inputs.items()
+                for name in paths
             }
         return fields
 
