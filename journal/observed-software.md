@@ -122,8 +122,6 @@ Each case ran through the real commands as an unprivileged user. No fact was wro
 | Exclusions wider than their reason: all of `PYTHONPYCACHEPREFIX`, `/proc/PID/cwd`, `/dev/shm` itself, `WINDOW=hann`, a directory with an entry named `stamp` | Each was narrowed |
 | Sites compared only the contents of own files, and own files had no role | Probes, resolved links and roles count too |
 | A source that matched two pipeline versions was compared with neither | It is compared with the version that its rows name |
-| Jobs that share a process hide each other's external inputs | Open. Making each depend on all would rerun a slot's whole history for one redelivered file |
-| The import hook is on `PYTHONPATH`, which a wrapper may test or replace | Open. A `.pth` file would reach only the worker's own interpreter, not a conda environment's |
 
 The test under continuous replacement failed once in CI: `execve` returned `ENOENT`, and the program was back before the tracer looked. That looked like a missing ELF loader,
 so the attempt counted with an opaque fact, and conflicted with nothing. The tracer now reads the loader's path, and discards the attempt if the whole chain exists.
@@ -139,3 +137,17 @@ so the attempt counted with an opaque fact, and conflicted with nothing. The tra
 
 At similar waits the new build was 18 to 22% slower, although the expectation was a gain from deleting the workers' checks. Its only uncontended run was the fastest of all.
 The comparison covers every change since 8131c54, including plain Parquet encoding and the accounting of rows. Nothing was profiled.
+
+## Further stale results
+
+Each has a test.
+
+| Case | Decision |
+| --- | --- |
+| A variable points workers to different copies of a script or a data file | An [alias](../src/skyledger/software/aliases.py) for each path that contains a variable's value. Comparing equal base names was rejected: `g/flat.fits` and `r/flat.fits` would conflict in any pool whose pilots have their own variable |
+| A job uses another job's external input, through a batch or module state | Opaque, unless the operator lists `other_jobs.external_inputs`. Only once two such jobs have different inputs |
+| A data file in `__pycache__` | Only the file names of Python and Numba are caches now |
+| An extended attribute | A fact, for the user namespace. `ls -l` reads the others |
+| `readlink /proc/self/fd/3`, after opening a link | It records the link's target. Recording it at every `open` would end reuse whenever a link moves to an equal copy |
+| `samefile` | A fact for two consecutive `stat` calls on directories, or on files of equal size. Inode numbers themselves change with every copy |
+| The size of a file that the job appends to | Opaque after a `stat` of its path. Python calls `fstat` and `lseek` for every append, so those cannot count without ending reuse for every shared log |

@@ -15,7 +15,6 @@ import pytest
 from skyledger.software.checks import AttemptChecker
 from skyledger.software.conflicts import ConflictDetector
 from skyledger.software.context import Context, build_roots
-from skyledger.software.import_hook import add_import_hook
 from skyledger.software.observations import Observation
 from skyledger.software.recorder import Recorder
 from skyledger.software.records import Record
@@ -44,7 +43,7 @@ class Attempt:
 
 
 def run_attempt(context, arguments, scratch_directory, *, uses_filter=True, input_paths=()):
-    variables = add_import_hook(context.variables) | {"TMPDIR": scratch_directory, "PWD": scratch_directory}
+    variables = dict(context.variables) | {"TMPDIR": scratch_directory, "PWD": scratch_directory}
     tracer = Tracer(recorder := Recorder(context, [scratch_directory]), uses_filter)
     recorder.ignore_paths(input_paths)
     reader, writer = os.pipe()
@@ -88,6 +87,14 @@ def _wait_for_tree(tracer, root_pid):
             except ProcessLookupError:  # A thread that has executed a program.
                 live_pids.discard(descendant_pid)
     return result
+
+
+def supports_attributes(path):
+    try:
+        os.setxattr(path, "user.trial", b"")
+    except OSError:
+        return False
+    return True
 
 
 def list_conflicts(*records):

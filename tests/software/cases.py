@@ -2,6 +2,8 @@
 
 # ruff: noqa: E501
 # fmt: off
+import sys
+
 from tests.software.attempts import SHELL
 
 GAINS = {
@@ -11,6 +13,7 @@ GAINS = {
     "lib/gains/data/2025.txt": "1",
 }
 STEPS = {"pipeline/flat.sh": SHELL + "echo 1", "steps": "ROOT/pipeline/flat.sh\n"}
+EQUAL_FILES = {"a": "1", "b": "1", "current": "->a"}
 OUTDATED = {"pipeline/flat.sh": SHELL + "echo 2"}
 # Identifier: (job, files, change). The change alters the job's output.
 CHANGES = {
@@ -65,6 +68,13 @@ CHANGES = {
     "created-exclusively-then-read": ("py:import contextlib\nwith contextlib.suppress(OSError): (ROOT / 'a').open('x').close()\nprint((ROOT / 'a').read_text())", {}, {"a": "2"}),
     "linked-then-read": ("ln -s $ROOT/a $ROOT/current 2>/dev/null; cat $ROOT/current", {"a": "1", "b": "2"}, {"current": "->b"}),
     "link-under-long-tmpdir": ("T=/proc/$$/cwd; ln -s $ROOT/current/flat $T/flat; cat $T/flat", {"v1/flat": "1", "v2/flat": "2", "current": "->v1"}, {"current": "->v2"}),
+    "data-in-bytecode-directory": ("cat $ROOT/lib/__pycache__/gain", {"lib/__pycache__/gain": "1"}, {"lib/__pycache__/gain": "2"}),
+    "new-data-in-bytecode-directory": ("echo $ROOT/lib/__pycache__/*.txt", {}, {"lib/__pycache__/gain.txt": "2"}),
+    "name-of-open-file": ("exec 3< $ROOT/current; readlink /proc/self/fd/3", EQUAL_FILES, {"current": "->b"}),
+    "no-longer-same-file": ("py:print(os.path.samefile(ROOT / 'current', ROOT / 'a'))", EQUAL_FILES, {"current": "->b"}),
+    "now-same-file": ("[ $ROOT/current -ef $ROOT/b ] && echo same; true", EQUAL_FILES, {"current": "->b"}),
+    "same-directory": ("py:print(os.path.samefile(ROOT / 'current', ROOT / 'v1'))", {"v1/a": "", "v2/a": "", "current": "->v1"}, {"current": "->v2"}),
+    "wrapper-sets-pythonpath": (f"PYTHONPATH=${{UNSET:-$ROOT/other}} {sys.executable} -c 'import colorsys as c; print(hasattr(c, \"x\"))'", {}, {"other/colorsys.py": "x = 1"}),
     "default-then-replaced": ("[ -e $ROOT/flat ] || echo 1 > $ROOT/flat; cat $ROOT/flat", {}, {"flat": "2"}),
 }
 
@@ -83,6 +93,9 @@ IRRELEVANT_CHANGES = {
     "created-output-directory": ("mkdir -p $ROOT/qa/a; echo 1 > $ROOT/qa/a/$1", {}, {"qa/a/3": "1"}),
     "shared-temporary-directory": ("d=$(mktemp -d -p $ROOT); echo 1 > $d/a; cat $d/a; ls $d; rm -r $d", {}, {}),
     "successor-file": ("py:import fit; from importlib.metadata import entry_points as e; e()", {"pipeline/fit.py": ""}, {"pipeline/dr1b.toml": "", "pipeline/out/a": ""}),
+    "wrapper-replaces-pythonpath": (f"PYTHONPATH=$ROOT/lib {sys.executable} $ROOT/pipeline/fit.py", {"pipeline/fit.py": "import colorsys"}, {"pipeline/dr1b.toml": ""}),
+    "wrapper-clears-environment": (f"env -i {sys.executable} -u -W ignore $ROOT/pipeline/fit.py -I", {"pipeline/fit.py": "import colorsys"}, {"pipeline/dr1b.toml": ""}),
+    "numba-cache": ("cat $ROOT/lib/__pycache__/fit.f-1.py311.nbi", {"lib/__pycache__/fit.f-1.py311.nbi": "1"}, {"lib/__pycache__/fit.f-1.py311.nbi": "2"}),
     "other-library": ("py:import fit", {"lib/fit.py": "", "lib/stack.py": "1"}, {"lib/stack.py": "2", "lib/stack-2.dist-info/RECORD": ""}),
     "equal-reinstallation": ("py:import gains; gains.read_all()", GAINS, GAINS),
     "half-installed-unread-file": ("py:import gains", GAINS | {"lib/gains/table.py": ""}, {"lib/gains/table.py": None}),

@@ -17,18 +17,20 @@ from skyledger.software.context import Context
 from skyledger.software.evaluation import PATH_ASPECTS
 from skyledger.software.records import Record
 from skyledger.software.reuse import find_stale_fact
-from tests.software.attempts import SHELL, list_conflicts, requires_tracing, run_attempt
+from tests.software.attempts import SHELL, list_conflicts, requires_tracing, run_attempt, supports_attributes
 
 pytestmark = requires_tracing
 
 CHANGED_NAMES = ("a", "b", "d", "d/a", "d/b", "d/e", "d/e/a", "l", "d/a.py", "d/a.pth", "d/a-1.dist-info")
 READ_NAMES = (*CHANGED_NAMES[:8], "l/a", "l/e", "d/../a", "l/../b", "d/", "l/")
 PYTHON = f"{os.path.realpath(sys.executable)} -B"
+SET_ATTRIBUTE = f"""{PYTHON} -c 'import os; os.setxattr("a", "user.gain", b"1")'"""
 COMMANDS = (
     *("cat {0}", "wc -c < {0}", "cmp {0} {1}", "awk 1 {0}", "grep -r . {0} | sort", "{0}", ". {0}"),
     *("ls {0}", "ls -RF {0}", "echo {0}/*", "find {0} -type f | sort", "find -L {0} -size +0 -type f | sort"),
     *(f"[ -{test} {{0}} ]" for test in "edLxrws"),
     *("readlink {0}", "stat -c %F {0}", "(cd -P {0} && pwd)"),
+    *("[ {0} -ef {1} ]", "readlink /proc/self/fd/3 3< {0}"),
     *("cp -r {0} {2}; cat {2} {2}/a", "cp -rL {0} {2}; ls -R {2}", "tar -C {0} -cf - . | tar -tf - | sort"),
     *(
         "(cd {0} && cat a && ls)",
@@ -203,6 +205,7 @@ WITNESSES = {
     "readable": ("", "[ -r ROOT/a ]", "chmod 200 a"),
     "writable": ("", "[ -w ROOT/a ]", "chmod 400 a"),
     "searchable": ("", "[ -x ROOT/d ]", "chmod 600 d"),
+    "attributes": ("", f"{PYTHON} -c 'import os; print(os.listxattr(\"ROOT/a\"))'", SET_ATTRIBUTE),
     "variable": ("", "echo $A", ""),
 }
 
@@ -215,6 +218,8 @@ def test_each_aspect_has_a_witness():
 def test_trial_fails_if_one_kind_of_fact_is_left_out(tmp_path, aspect):
     if os.geteuid() == 0 and aspect in ("readable", "writable", "searchable"):
         pytest.skip("root passes every test of access")
+    if aspect == "attributes" and not supports_attributes(tmp_path):
+        pytest.skip("the temporary directory has no extended attributes")
     preparation, script, change = WITNESSES[aspect]
     tree = Tree(tmp_path)
 

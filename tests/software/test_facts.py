@@ -15,7 +15,7 @@ from skyledger.software import collection, recorder, records
 from skyledger.software.conflicts import ConflictDetector
 from skyledger.software.reuse import find_stale_fact
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
-from tests.software.attempts import PAUSE, SHELL, list_conflicts, requires_tracing
+from tests.software.attempts import PAUSE, SHELL, list_conflicts, requires_tracing, supports_attributes
 from tests.software.cases import CHANGES, IRRELEVANT_CHANGES
 
 pytestmark = requires_tracing
@@ -400,3 +400,41 @@ def test_missing_loader_is_a_fact(site):
     assert [value for (_, name), value in attempt.record.facts.items() if "/no-linux" in name] == [
         records.ABSENT
     ]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.getxattr(ROOT / 'a', 'user.gain')",
+        "os.getxattr(os.open(ROOT / 'link', 0), 'user.gain')",
+        "os.listxattr(ROOT / 'a')",
+    ],
+)
+def test_extended_attribute_decides_reuse_and_the_release(site, expression):
+    site.write_files({"a": "1", "link": "->a"})
+    if not supports_attributes(site.root):
+        pytest.skip("the temporary directory has no extended attributes")
+    os.setxattr(site.root / "a", "user.gain", b"1")
+    first = site.run_job(f"py:print({expression})")
+    assert site.list_stale_names(first) == []
+    os.setxattr(site.root / "a", "user.gain", b"2")
+    assert site.list_stale_names(first) == [f"{site.root}/a"]
+    assert list_conflicts(first.record, site.run_job(f"py:print({expression})").record) == [f"{site.root}/a"]
+
+
+def test_size_of_a_file_that_the_job_appends_to_prevents_reuse(site):
+    site.write_files({"log": "1"})
+    first, second = (site.run_job("stat -c %s $ROOT/log; echo >> $ROOT/log") for _ in range(2))
+    assert (first.output, second.output, first.discard_reasons) == ("1\n", "2\n", [])
+    assert site.list_stale_names(first) == [f"{site.root}/log"]
+    assert list_conflicts(first.record, second.record) == []
+
+
+def test_hard_link_in_place_of_an_equal_file_prevents_reuse_after_samefile(site):
+    site.write_files({"a": "1", "b": "1"})
+    attempt = site.run_job("[ $ROOT/a -ef $ROOT/b ]")
+    (site.root / "b").unlink()
+    os.link(site.root / "a", site.root / "b")
+    assert str(find_stale_fact(attempt.record, site.build_context())) == (
+        f"{site.root}/b is now the same file as {site.root}/a"
+    )

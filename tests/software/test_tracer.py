@@ -13,12 +13,17 @@ import pytest
 
 from skyledger.software import digests, kernel, tracer
 from skyledger.software.recorder import Recorder
-from skyledger.software.system_calls import ARCHITECTURES, SYSTEM_CALLS
+from skyledger.software.system_calls import ARCHITECTURES, SYSTEM_CALLS, X86_64_WAITING_CALLS
 from tests.software.attempts import PAUSE, PYTHON_HEADER, requires_tracing
 
 pytestmark = requires_tracing
 
 # ruff: noqa: E501
+PRINT_PYTHONPATH = (
+    sys.executable
+    + ' {} -c \'import os, sys; print(ascii(os.getenv("PYTHONPATH")), len(sys.path), len(sys.argv), flush=True); '
+    'os.system("printenv PYTHONPATH")\''
+)
 BEHAVIOURS = {
     "timeout": "timeout 0.05 sleep 5; echo $?; timeout -s KILL 0.05 sleep 5; echo $?",
     "terminate": "sleep 5 & sleep 0.05; kill $!; wait $!; echo $?",
@@ -43,6 +48,16 @@ BEHAVIOURS = {
     "if __name__ == '__main__':\n"
     " with ProcessPoolExecutor(2, m.get_context('forkserver')) as p: print(list(p.map(abs, [-1, -2])))",
     "manager": "py:import multiprocessing as m; sys.stderr = None\nwith m.Manager() as manager: print(manager.list([1]))",
+    "ignored-signal-in-wait": "py:import ctypes, select; poller = select.epoll(); subprocess.Popen(['sleep', '0.1'])\n"
+    "print(ctypes.CDLL(None).epoll_wait(poller.fileno(), ctypes.create_string_buffer(64), 1, 500))",
+    "handled-signal-in-wait": "py:import ctypes, select; poller = select.epoll(); signal.signal(signal.SIGALRM, lambda *_: 0)\n"
+    "signal.setitimer(0, 0.05, 0.05); print(ctypes.CDLL(None).epoll_wait(poller.fileno(), ctypes.create_string_buffer(64), 1, -1))\n"
+    "signal.setitimer(0, 0)",
+    "unset-pythonpath": f"unset PYTHONPATH; echo ${{PYTHONPATH:-default}}; {PRINT_PYTHONPATH.format('')}",
+    "empty-pythonpath": f"PYTHONPATH= {PRINT_PYTHONPATH.format('')}",
+    "long-pythonpath": f"PYTHONPATH=$(seq -s :/ 2000) {PRINT_PYTHONPATH.format('')}",
+    "python-without-site": "; ".join(PRINT_PYTHONPATH.format(options) for options in ("-I", "-uE", "-X dev -S", "-Wignore -S")),
+    "python-with-many-arguments": "; ".join(f"{PRINT_PYTHONPATH.format('')} $(seq {count})" for count in (5000, 30000)),
     "death-signal": "py:import ctypes, time; r, w = os.pipe()\nif not os.fork():\n if not os.fork():\n"
     "  ctypes.CDLL(None).prctl(1, 9); Path('a').touch(); time.sleep(20)\n"
     " while not Path('a').exists(): time.sleep(0.01)\n os._exit(0)\nos.close(w); os.read(r, 1); time.sleep(0.1)",
@@ -174,3 +189,10 @@ def test_numbers_are_those_of_the_kernel_headers(machine, header):
     architecture = ARCHITECTURES[machine]
     numbers = {call.name: number for number, call in architecture.calls.items()}
     assert {"fchmodat2": 452} | expected == numbers | {"seccomp": architecture.seccomp_number}
+
+
+def test_numbers_of_waiting_calls_are_those_of_the_kernel_headers():
+    lines = ["#include <asm/unistd_64.h>", *(f"{name}=__NR_{name}" for name in X86_64_WAITING_CALLS)]
+    assert preprocess("\n".join(lines)).split() == [
+        f"{name}={number}" for name, number in X86_64_WAITING_CALLS.items()
+    ]

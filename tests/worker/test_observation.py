@@ -8,7 +8,7 @@ import shutil
 import pytest
 import uvloop
 
-from skyledger.software.records import Record
+from skyledger.software.records import OTHER_INPUTS_NAME, Record
 from skyledger.specs.pipeline import ExternalInputSpec
 from skyledger.worker import faults, observers
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
@@ -132,6 +132,37 @@ def test_record_omits_a_jobs_own_files(install_function, data_directory, is_comm
     assert_jobs_succeed(site := install_function(body, header="import shutil", **keys), 4)
     (record,) = set(list_records(site))
     assert not [name for _, name in record.facts if "/raw" in name or "skyledger-job" in name]
+
+
+@pytest.mark.parametrize(
+    ("path", "keys", "expected_aspects"),
+    [
+        ("raw{detector}", {"shares_module_state": True}, {"opaque"}),
+        (
+            "raw{detector}",
+            {"shares_module_state": True, "unchecked_inputs": (OTHER_INPUTS_NAME,)},
+            {"unchecked"},
+        ),
+        ("raw0", {"shares_module_state": True}, set()),
+        ("raw{detector}", {}, set()),
+    ],
+)
+def test_job_that_can_use_another_jobs_external_input_is_not_reused(
+    install_function, data_directory, path, keys, expected_aspects
+):
+    async def run_leases():
+        async with site.start_worker(1):
+            for job in range(2):
+                await run_job(site, job)
+
+    for detector in range(64):
+        (data_directory / f"raw{detector}").write_text(str(detector))
+    inputs = {"raw": ExternalInputSpec(f"{data_directory}/{path}")}
+    site = install_function("open(job.external_inputs['raw']).read()", external_inputs=inputs, **keys)
+    uvloop.run(run_leases())
+    assert {
+        aspect for aspect, name in list_records(site)[1].facts if name == OTHER_INPUTS_NAME
+    } == expected_aspects
 
 
 def test_patch_jobs_with_different_inputs_have_one_record(install_function):

@@ -42,7 +42,9 @@ EnvironmentDigest = Annotated[
 VariableNames = Annotated[tuple[Annotated[str, Meta(pattern="^[^=*\\s]+$")], ...], Meta(max_length=1024)]
 
 _UNCHECKED_INPUT = re.compile(
-    r"(/|\{(pipeline|package|prefix|base_prefix|home)\}/|row\.|env\.).*|network\..+:(\d+|\*)", re.DOTALL
+    r"(/|\{(pipeline|package|prefix|base_prefix|home)\}/|row\.|env\.).*|network\..+:(\d+|\*)"
+    r"|other_jobs\.external_inputs",
+    re.DOTALL,
 )
 
 
@@ -89,7 +91,7 @@ class StageConfig(Section, frozen=True):
             if not _UNCHECKED_INPUT.fullmatch(item):
                 raise ValueError(
                     f'unchecked_inputs: {item!r} must be an absolute path, "{{pipeline}}/PATH", '
-                    '"row.COLUMN", "env.NAME" or "network.HOST:PORT"'
+                    '"row.COLUMN", "env.NAME", "network.HOST:PORT" or "other_jobs.external_inputs"'
                 )
 
     def _convert_to_spec(self) -> StageSpec:

@@ -8,20 +8,19 @@ from collections.abc import Callable
 from skyledger.software.collection import FactCollector
 from skyledger.software.context import Context
 from skyledger.software.digests import BYTECODE_HEADER_BYTES
-from skyledger.software.evaluation import BYTECODE_DIRECTORY
+from skyledger.software.evaluation import BYTECODE_DIRECTORY, CACHE_FILE_NAME, is_bytecode_directory
 from skyledger.software.recent import RecentSet
 from skyledger.software.records import MAX_FACT_COUNT
 from skyledger.system.file_versions import FileVersion
 
 _BYTECODE_NAME = re.compile(r"(.+?)\.[\w-]+(?:\.opt-\d)?\.pyc")
-_CACHE_FILE_NAME = re.compile(r"\.pyc(?:\.\d+)?\Z")  # Python writes it under a numbered name first.
 _HEADER = struct.Struct("<4xIII")  # The flags, then the source's mtime in seconds and its size.
 _CHECKED_HASH_FLAGS = 3  # Python itself compares the source's hash (PEP 552).
 _UINT32_MASK = 0xFFFFFFFF
 
 
 class BytecodeRule:
-    """Whether a cache exists depends on which job came first, so nothing else in one is a fact."""
+    """Whether a cache exists depends on which job came first, so its files are otherwise no facts."""
 
     def __init__(self, context: Context, get_collector: Callable[[], FactCollector]) -> None:
         prefix = context.variables.get("PYTHONPYCACHEPREFIX", "")
@@ -31,10 +30,12 @@ class BytecodeRule:
         self._sources: dict[int, tuple[str, FileVersion]] = {}  # Each thread's latest `stat` of a `.py`.
 
     def is_in_cache(self, path: str) -> bool:
-        """`PYTHONPYCACHEPREFIX` may name a directory that also holds data."""
-        return f"/{BYTECODE_DIRECTORY}/" in f"{path}/" or (
+        """`__pycache__` and the directory of `PYTHONPYCACHEPREFIX` may also hold data."""
+        if f"/{BYTECODE_DIRECTORY}/" in path:
+            return bool(CACHE_FILE_NAME.search(path))
+        return is_bytecode_directory(path) or (
             f"{path}/".startswith(self._cache_prefixes)
-            and (path in self._cache_directories or bool(_CACHE_FILE_NAME.search(path)))
+            and (path in self._cache_directories or bool(CACHE_FILE_NAME.search(path)))
         )
 
     def note_source(self, pid: int, path: str, version: FileVersion) -> None:

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from skyledger.software.aliases import build_alias_facts
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher, HashedFile
 from skyledger.software.markers import list_invalid_markers
@@ -67,6 +68,7 @@ class AttemptChecker:
             if merged is None:
                 facts: Facts = dict(self._context.declared_facts)
                 changed_names = [name for item in layers for name in add_facts(facts, item.facts)]
+                facts |= build_alias_facts(facts, self._context)
                 merged = _MergedFacts(build_record(facts), changed_names + list_invalid_markers(facts))
             self._merged_facts[key] = merged
             if len(self._merged_facts) > MAX_CACHED_RECORD_COUNT:

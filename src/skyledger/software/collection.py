@@ -6,7 +6,13 @@ from collections.abc import Iterable
 
 from skyledger.software.context import Context
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher, HashedFile
-from skyledger.software.evaluation import LISTING_SUFFIXES, NO_LINK, encode_contents, evaluate_fact
+from skyledger.software.evaluation import (
+    IDENTITY_PREFIX,
+    LISTING_SUFFIXES,
+    NO_LINK,
+    encode_contents,
+    evaluate_fact,
+)
 from skyledger.software.exclusions import CREATED_DIRECTORIES
 from skyledger.software.markers import record_appearance
 from skyledger.software.observations import Observation
@@ -65,6 +71,13 @@ class FactCollector:
                 self._modified_directories.add(path)
             elif aspect != "size":  # Other jobs append to a log. The check covers a file that was read.
                 self._changed_names.add(name)
+
+    def add_identity(self, first_path: str, second_path: str) -> None:
+        """Record whether the two paths name one file."""
+        paths = {self.get_name(path): path for path in (first_path, second_path)}
+        if len(paths) == 2 and all(self.get_value("type", path) for path in paths.values()):
+            first_name, second_name = sorted(paths)
+            self.add_fact(IDENTITY_PREFIX + first_name, paths[second_name])
 
     def add_opaque_fact(self, name: str, cause: str) -> None:
         if len(self._facts) <= MAX_FACT_COUNT:
@@ -161,9 +174,12 @@ class FactCollector:
     def _settle_writable_paths(self) -> None:
         """Discarding an attempt for its own change would repeat for ever. No job may edit the pipeline."""
         for path in self._writable_paths:
-            self._facts.pop(("size", self.get_name(path)), None)
-            if (file := self._read_files.get(path)) and read_file_version(path) != file.version:
-                self._waive_check(path, "the job read and wrote it")
+            size = self._facts.pop(("size", self.get_name(path)), None)
+            if file := self._read_files.get(path):
+                if read_file_version(path) != file.version:
+                    self._waive_check(path, "the job read and wrote it")
+            elif size is not None:
+                self.add_opaque_path(path, "the job queried its size and wrote it")
         for path in self._linked_paths:  # Each job's link, and its removal, set the ctime.
             self._waive_check(path, "the job hard-linked it; use a symbolic link")
 

@@ -5,7 +5,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, PATH_ASPECTS, decode_listing
+from skyledger.software.aliases import AliasComparison
+from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, decode_listing, is_path_aspect
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.markers import list_data_names, list_marker_names
 from skyledger.software.records import (
@@ -53,6 +54,7 @@ class ConflictDetector(Generic[Source]):
         self._listings: dict[str, tuple[dict[str, str], Source]] = {}
         self._probes: dict[str, dict[str, tuple[bool, Source]]] = defaultdict(dict)  # By directory and entry.
         self._role_contents: dict[str, dict[tuple[frozenset[str], bool], Source]] = defaultdict(dict)
+        self._aliases = AliasComparison[Source](self._filter)
         self._first_variables: tuple[set[str], Source] | None = None
         self._marker_names: set[str] = set()
         self._data_names: set[str] = set()
@@ -79,7 +81,7 @@ class ConflictDetector(Generic[Source]):
     def _compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
         for key, value in (select_shared_facts(record) if self._own_files_only else record.facts).items():
             aspect, name = key
-            if aspect in PATH_ASPECTS or aspect == "variable" or key == ENVIRONMENT_KEY:
+            if is_path_aspect(aspect) or aspect == "variable" or key == ENVIRONMENT_KEY:
                 if (first := self._values.get(key)) is None:
                     self._values[key] = value, source
                     yield from self._compare_with_listing(record, aspect, name, source)
@@ -87,6 +89,7 @@ class ConflictDetector(Generic[Source]):
                     yield name, first[1]
         if not self._own_files_only:
             yield from self._compare_roles(record, source)
+            yield from self._aliases.compare_record(record, source)
             yield from self._compare_variable_names(record, source)
 
     def _compare_with_listing(
@@ -142,7 +145,7 @@ def select_shared_facts(record: Record) -> Facts:
     facts = select_own_contents(record)
     for (aspect, name), value in record.facts.items():
         if is_own_name(name):
-            if aspect in ("size", "searchable"):
+            if aspect in ("size", "searchable", "attributes"):
                 facts[aspect, normalize_own_name(name)] = value
             elif (aspect, value) == ("type", "directory"):
                 facts["content", normalize_own_name(name)] = value

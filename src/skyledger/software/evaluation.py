@@ -4,6 +4,7 @@ import errno
 import hashlib
 import hmac
 import os
+import re
 import stat
 from collections.abc import Iterable, Mapping
 
@@ -15,16 +16,29 @@ from skyledger.software.records import ABSENT, is_own_name
 ACCESS_MODES = {"readable": os.R_OK, "writable": os.W_OK, "searchable": os.X_OK}
 # The entries that each kind of listing includes, by the end of their names.
 LISTING_SUFFIXES = {"names": ("",), "pth_files": (".pth",), "distributions": ("-info", ".egg", ".egg-link")}
-PATH_ASPECTS = frozenset(("content", "bytecode", "type", "size", "link", "target", "module")).union(
-    ACCESS_MODES, LISTING_SUFFIXES
-)
+PATH_ASPECTS = frozenset(
+    ("content", "bytecode", "type", "size", "link", "target", "module", "attributes")
+).union(ACCESS_MODES, LISTING_SUFFIXES)
+IDENTITY_PREFIX = "same as "  # Of an aspect. Another path's name follows.
+ATTRIBUTE_PREFIX = "user."
 MODULE_SUFFIXES = (".py", ".pyc", ".so")
 NO_LINK = "none"
 BYTECODE_DIRECTORY = "__pycache__"
 JOB_DIRECTORY_PREFIX = "skyledger-job-"  # Also of the input cache, and of a fork server's imports.
+# The files of Python and of Numba, which both write them under a temporary name first.
+CACHE_FILE_NAME = re.compile(r"\.(?:pyc(?:\.\d+)?|nb[ic](?:\.tmp\.[\w-]+)?)\Z")
 HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
 MAX_LISTING_LENGTH = 16 << 10
 MAX_SECRET_BYTES = 4 << 10
+
+
+def is_path_aspect(aspect: str) -> bool:
+    """Whether `evaluate_fact` can compute it."""
+    return aspect in PATH_ASPECTS or aspect.startswith(IDENTITY_PREFIX)
+
+
+def is_bytecode_directory(path: str) -> bool:
+    return path.endswith(f"/{BYTECODE_DIRECTORY}")
 
 
 def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) -> str:
@@ -48,6 +62,15 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
             case "module":
                 directory, name = os.path.split(path)
                 return encode_module_entries(name, _list_names(directory))
+            case "attributes":
+                return _hash_attributes(path, context.key)
+            case _ if aspect.startswith(IDENTITY_PREFIX):
+                other_path = context.expand_label(aspect.removeprefix(IDENTITY_PREFIX))
+                return str(
+                    all(map(os.path.exists, (path, other_path))) and os.path.samefile(path, other_path)
+                )
+            case "names" if is_bytecode_directory(path):  # The first job of each machine creates it.
+                return encode_listing(aspect, list_entries(path, True) if os.path.exists(path) else {})
             case _ if aspect in ACCESS_MODES:
                 return str(os.access(path, ACCESS_MODES[aspect]))
             case _:
@@ -74,13 +97,14 @@ def describe_mode(mode: int) -> str:
     return "directory" if stat.S_ISDIR(mode) else "special"
 
 
-def list_entries(path: str) -> dict[str, str]:
+def list_entries(path: str, omits_cache_files: bool = False) -> dict[str, str]:
     """Return a letter for each entry's type, which `getdents` reports with its name."""
     with os.scandir(path) as entries:
         return {
             entry.name: _describe_entry(entry)
             for entry in entries
             if entry.name != BYTECODE_DIRECTORY
+            and not (omits_cache_files and CACHE_FILE_NAME.search(entry.name))
             and not entry.name.startswith(JOB_DIRECTORY_PREFIX)
             and not DISTRIBUTION_PATH.match(f"/{entry.name}")
         }
@@ -111,6 +135,18 @@ def decode_listing(value: str) -> dict[str, str] | None:
     if value.startswith(HASHED_LISTING_PREFIX):
         return None
     return {entry[1:]: entry[0] for entry in value.split("/") if entry}
+
+
+def _hash_attributes(path: str, key: bytes) -> str:
+    """Return "" if the file has no extended attribute in the user namespace, or its filesystem has none."""
+    try:
+        names = sorted(name for name in os.listxattr(path) if name.startswith(ATTRIBUTE_PREFIX))
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+        return ""
+    text = ascii([(name, os.getxattr(path, name)) for name in names])
+    return hmac.digest(key, text.encode(), "sha256").hex() if names else ""
 
 
 def _list_names(directory: str) -> list[str]:

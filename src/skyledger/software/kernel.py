@@ -1,4 +1,4 @@
-"""ptrace(2) and seccomp(2) through `ctypes`. Nothing here changes a tracee's registers or memory."""
+"""ptrace(2) and seccomp(2) through `ctypes`."""
 
 import contextlib
 import ctypes
@@ -23,7 +23,9 @@ EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_EXEC, EVENT_SECCOMP, EVENT_STOP = 1,
 SYSTEM_CALL_STOP = 0x85  # SIGTRAP, with the bit of `PTRACE_O_TRACESYSGOOD`.
 MAX_PATH_BYTES = 4096
 
-_GET_EVENT_MESSAGE, _GET_SIGNAL_INFORMATION, _GET_REGISTERS, _SEIZE = 0x4201, 0x4202, 0x4204, 0x4206
+_GET_EVENT_MESSAGE, _GET_SIGNAL_INFORMATION, _SEIZE = 0x4201, 0x4202, 0x4206
+_GET_REGISTERS, _SET_REGISTERS = 0x4204, 0x4205
+_ERESTARTNOHAND = 514  # The kernel restarts the call, or returns EINTR if it runs a signal handler.
 _NT_PRSTATUS = 1
 _TRACE_OPTIONS = 0x1F  # `PTRACE_O_TRACE` SYSGOOD, FORK, VFORK, CLONE and EXEC.
 # Without its tracer, a filtered call would fail with ENOSYS. `PTRACE_O_EXITKILL` ends the process first.
@@ -129,6 +131,26 @@ class Ptrace:
         self.read_call_number(pid)
         return int(self._registers[self.architecture.result_register])
 
+    def read_stack_pointer(self, pid: int) -> int:
+        self.read_call_number(pid)
+        return int(self._registers[self.architecture.stack_register])
+
+    def write_stack_pointer(self, pid: int, address: int) -> None:
+        self._write_register(pid, self.architecture.stack_register, address)
+
+    def restart_interrupted_call(self, pid: int) -> None:
+        """Call at a signal's stop. Untraced, only a signal with a handler makes a wait fail with EINTR."""
+        register = self.architecture.result_register
+        is_restartable = self.read_call_number(pid) in self.architecture.restartable_numbers
+        if is_restartable and self._registers[register] == -errno.EINTR:
+            self._write_register(pid, register, -_ERESTARTNOHAND)
+
+    def _write_register(self, pid: int, index: int, value: int) -> None:
+        self.read_call_number(pid)
+        self._registers[index] = value
+        if self._request(_SET_REGISTERS, pid, _NT_PRSTATUS, self._vector_address):
+            raise _build_error("ptrace")
+
     def read_event_pid(self, pid: int) -> int:
         if self._request(_GET_EVENT_MESSAGE, pid, None, ctypes.byref(message := ctypes.c_ulong())):
             raise _build_error("ptrace")
@@ -158,6 +180,12 @@ class Tracee:
         if self._memory_descriptor is None:
             self._memory_descriptor = os.open(f"/proc/{self.pid}/mem", os.O_RDONLY)
         return os.pread(self._memory_descriptor, byte_count, address & _ADDRESS_MASK)
+
+    def write_memory(self, address: int, data: bytes) -> bool:
+        """Return whether all of `data` was written."""
+        with contextlib.suppress(OSError), open(f"/proc/{self.pid}/mem", "r+b", buffering=0) as file:
+            return os.pwrite(file.fileno(), data, address) == len(data)
+        return False
 
     def read_string(self, address: int) -> str:
         if not address:

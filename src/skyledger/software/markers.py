@@ -6,7 +6,7 @@ never reused. An empty file that no attempt saw appear may be a setting, and is 
 
 from collections.abc import Iterable, Mapping
 
-from skyledger.software.evaluation import NO_LINK, PATH_ASPECTS
+from skyledger.software.evaluation import IDENTITY_PREFIX, NO_LINK, is_path_aspect
 from skyledger.software.records import ABSENT, FactKey, Facts
 
 MARKER_CAUSE = "the empty file appeared while the job polled for it"
@@ -38,5 +38,7 @@ def list_data_names(facts: Mapping[FactKey, str]) -> Iterable[str]:
     return (
         name
         for (aspect, name), value in facts.items()
-        if aspect in PATH_ASPECTS and (aspect, value) not in _MARKER_VALUES
+        if is_path_aspect(aspect)
+        and (aspect, value) not in _MARKER_VALUES
+        and not aspect.startswith(IDENTITY_PREFIX)
     )

@@ -8,24 +8,26 @@ import stat
 from collections.abc import Iterable
 
 from skyledger.software.bytecode import BytecodeRule
-from skyledger.software.calls import PathCall, read_file_status, read_new_path
+from skyledger.software.calls import FileStatus, PathCall, read_file_status, read_new_path
 from skyledger.software.collection import FactCollector
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher
 from skyledger.software.elf import read_loader
 from skyledger.software.evaluation import (
     ACCESS_MODES,
-    BYTECODE_DIRECTORY,
+    ATTRIBUTE_PREFIX,
     NO_LINK,
     describe_mode,
     encode_listing,
     encode_module_entries,
+    is_bytecode_directory,
     list_entries,
 )
 from skyledger.software.exclusions import KERNEL_PATH
 from skyledger.software.kernel import Tracee, get_architecture
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
+from skyledger.software.recent import RecentSet
 from skyledger.software.records import ABSENT
 from skyledger.software.sockets import SocketMonitor
 from skyledger.software.system_calls import AT_SYMLINK_NOFOLLOW, SystemCall
@@ -34,6 +36,7 @@ from skyledger.system.procfs import list_open_paths, read_mapped_paths
 
 MARKER_PREFIX = "/proc/self/skyledger/"  # The import hook passes a message by probing a path under it.
 MAX_INTERPRETER_COUNT = 6  # The kernel follows at most 5 `#!` lines.
+MAX_LINKED_FILE_COUNT = 4096
 MIN_IMPORTED_FILE_COUNT = 32  # With fewer, checking all files costs less than finding the closed ones.
 _INTERPRETER_LINE = re.compile(rb"#![ \t]*([^ \t\n\0]+)")
 _LIBRARY_PATH = re.compile(r"\.so(?:\.[\d.]+)?\Z")
@@ -60,6 +63,8 @@ class Recorder:
         self._bytecode = BytecodeRule(context, lambda: self._collector)
         self._sockets = SocketMonitor()
         self._listings: dict[int, dict[str, Listing]] = {}  # By thread, until their aspect is known.
+        self._last_statuses: dict[int, tuple[str, FileStatus]] = {}  # By thread, if its last call was `stat`.
+        self._link_targets = RecentSet[tuple[str, str]](MAX_LINKED_FILE_COUNT)  # Each path and its real path.
         self._reader_pids: set[int] = set()
         self._read_count = 0
 
@@ -97,6 +102,7 @@ class Recorder:
     def note_exit(self, pid: int) -> None:
         self._add_listings(pid, "names")
         self._bytecode.note_exit(pid)
+        self._last_statuses.pop(pid, None)
         self._reader_pids.discard(pid)
 
     def record_opaque_call(self, call_name: str, result: int) -> None:
@@ -124,22 +130,23 @@ class Recorder:
         """`readdir` ends with an empty `getdents`, so equal versions at both calls enclose the listing."""
         descriptor_path = tracee.get_descriptor_path(descriptor)
         path = self._selector.resolve_directory(os.readlink(descriptor_path))
-        if not path or self._is_in_container(tracee) or BYTECODE_DIRECTORY in path.split("/"):
+        if not path or self.is_in_container(tracee):
             return
         if self._collector.get_name(path) and not path.endswith(_DELETED_SUFFIX):
             version = get_file_version(os.stat(descriptor_path))
             if path not in (listings := self._listings.setdefault(tracee.pid, {})):
-                listings[path] = version, list_entries(descriptor_path)
+                listings[path] = version, list_entries(descriptor_path, is_bytecode_directory(path))
             elif listings[path][0] != version:
                 self._collector.note_modified_directory(path)
 
     def record_marker(self, tracee: Tracee, message: str) -> None:
         """See `import_hook/sitecustomize.py` for the messages."""
         aspect, _, details = message.partition("/")
+        self._last_statuses.pop(tracee.pid, None)
         if aspect == "module":
             directory, name, entries = details.rsplit("\n", 2)
             path = self._selector.resolve_directory(tracee.qualify_path(directory))
-            if path and not self._is_in_container(tracee) and self._collector.get_name(path):
+            if path and not self.is_in_container(tracee) and self._collector.get_name(path):
                 value = encode_module_entries(name, entries.split("/"))
                 self._collector.add_fact("module", os.path.join(path, name), value)
         elif aspect == "importer":
@@ -147,14 +154,31 @@ class Recorder:
         else:
             self._add_listings(tracee.pid, aspect)
 
+    def record_attributes(self, tracee: Tracee, kind: SystemCall, arguments: tuple[int, ...]) -> None:
+        """The other namespaces hold permissions and a filesystem's settings."""
+        name = tracee.read_string(arguments[kind.extra_index]) if kind.extra_index else ATTRIBUTE_PREFIX
+        if not name.startswith(ATTRIBUTE_PREFIX) or self.is_in_container(tracee):
+            return
+        if kind.path_index is None:
+            real_path = os.readlink(tracee.get_descriptor_path(arguments[0]))
+            self._add_link_targets(real_path)
+            path = real_path if real_path.startswith("/") and not real_path.endswith(_DELETED_SUFFIX) else ""
+        else:
+            path = tracee.qualify_path(tracee.read_string(arguments[kind.path_index]))
+        if path and (path := self._selector.resolve_path(path)):
+            self._collector.add_fact("attributes", path)
+
     def record_call(self, tracee: Tracee, call: PathCall, result: int) -> None:
         operation, path = call.kind.operation, call.path
-        if self._is_in_container(tracee):
+        last_status = self._last_statuses.pop(tracee.pid, None)
+        if self.is_in_container(tracee):
             if operation == "open" and result >= 0:
                 self._record_container_open(tracee, call, result)
         elif self._bytecode.is_in_cache(path):
             is_read = operation == "open" and call.flags & os.O_ACCMODE == os.O_RDONLY
             if is_read and (path := self._selector.resolve_path(path)):
+                if result < 0 and is_bytecode_directory(path):
+                    self._collector.add_fact("names", path)
                 descriptor_path = tracee.get_descriptor_path(result) if result >= 0 else None
                 self._bytecode.record_read(tracee.pid, path, descriptor_path)
         elif operation == "open" and result >= 0:
@@ -164,9 +188,14 @@ class Recorder:
         elif operation in ("create", "remove") and result == 0:
             is_link = call.kind.name.startswith("symlink")
             (self._collector.note_created_path if is_link else self._collector.note_written_path)(path)
+        elif operation == "readlink" and result > 0 and KERNEL_PATH.match(path):  # Such as /proc/self/fd/3.
+            address = call.arguments[call.kind.extra_index]
+            self._add_link_targets(os.fsdecode(tracee.read_memory(address, result)))
         else:
             if (path := self._selector.resolve_path(path)) and self._collector.get_name(path):
                 self._record_probe(tracee, call, path, result)
+                if last_status and (status := self._last_statuses.get(tracee.pid)):
+                    self._compare_statuses(*last_status, *status)
             if operation in ("rename", "link"):  # The failure may be due to the second path.
                 self._record_destination(read_new_path(tracee, call))
 
@@ -181,7 +210,7 @@ class Recorder:
     def record_execution(self, tracee: Tracee, path: str) -> None:
         """The kernel opens the program, its `#!` interpreters and the ELF loader without a system call."""
         self._add_listings(tracee.pid, "names")
-        if self._is_in_container(tracee):
+        if self.is_in_container(tracee):
             return
         for _ in range(MAX_INTERPRETER_COUNT):
             if KERNEL_PATH.match(path) or path.endswith(_DELETED_SUFFIX):
@@ -265,12 +294,26 @@ class Recorder:
     def _add_contents(self, path: str, real_path: str, readable_path: str) -> None:
         """Another attempt may name the file without the symbolic link."""
         self._read_count += 1
+        if real_path != path:
+            self._link_targets.add((path, real_path))
         if real_path == path or real_path.endswith(_DELETED_SUFFIX) or self._selector.is_declared(path):
             self._collector.add_contents([path], readable_path)
         elif not self._selector.is_declared(real_path):
             self._collector.add_contents([path, self._selector.resolve_path(real_path)], readable_path)
         else:
             self._collector.add_fact("target", path, self._context.label_path(real_path))
+
+    def _add_link_targets(self, real_path: str) -> None:
+        """The job has used an open file under its real path, which depends on the links that it followed."""
+        for path, target in self._link_targets:
+            if target == real_path:
+                self._collector.add_fact("target", path, self._context.label_path(real_path))
+
+    def _compare_statuses(self, first_path: str, first: FileStatus, path: str, status: FileStatus) -> None:
+        """`samefile` and `test -ef` call `stat` twice in a row. Another type or size is a fact already."""
+        has_equal_size = stat.S_ISDIR(status.mode) or first.version[0] == status.version[0]
+        if first_path != path and stat.S_IFMT(first.mode) == stat.S_IFMT(status.mode) and has_equal_size:
+            self._collector.add_identity(first_path, path)
 
     def _record_probe(self, tracee: Tracee, call: PathCall, path: str, result: int) -> None:
         """Record a call that has failed, or that only inspects `path`."""
@@ -282,6 +325,8 @@ class Recorder:
             status = read_file_status(tracee, call, self._architecture)
             if status and not stat.S_ISLNK(status.mode):
                 collector.add_fact("type", path, describe_mode(status.mode))
+                if not (inspects_link and stat.S_ISDIR(status.mode)):  # As `realpath` does for each parent.
+                    self._last_statuses[tracee.pid] = path, status
                 if stat.S_ISREG(status.mode):
                     collector.add_fact("size", path, str(status.version[0]))
                     if path.endswith(".py"):
@@ -363,7 +408,7 @@ class Recorder:
         elif not self._selector.is_declared(name):
             self.add_opaque_fact(name, cause)
 
-    def _is_in_container(self, tracee: Tracee) -> bool:
+    def is_in_container(self, tracee: Tracee) -> bool:
         return self.has_container and not all(
             os.path.samefile(f"/proc/{tracee.pid}/{name}", f"/proc/self/{name}")
             for name in ("ns/mnt", "root")

@@ -4,9 +4,12 @@
 | --- | --- | --- |
 | `content`, `bytecode` | A path | A SHA-256, keyed for a small private file. It omits a `.pyc`'s header |
 | `type`, `size`, `link`, `target`, `readable`, `writable`, `searchable` | A path | What a call returned |
+| `attributes` | A path | A keyed hash of its extended attributes in the user namespace |
+| `same as NAME` | A path | Whether it and NAME are one file |
 | `names`, `pth_files`, `distributions` | A directory | All its entries, or those that Python used |
 | `module` | A directory and a module's name | The entries that Python could import |
 | `role` | A path | `program NAME`, `library NAME` or `module NAME` |
+| `alias` | A path that contains a variable's value | See `aliases` |
 | `written` | One of the pipeline's own files, which the attempt created | Empty |
 | `variable` | `env.NAME` | A keyed hash |
 | `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |
@@ -36,6 +39,8 @@ OWN_LABELS = (PIPELINE_LABEL, PACKAGE_LABEL)
 ABSENT = "absent"
 ENVIRONMENT_KEY = ("environment", "environment")
 UNOBSERVED_KEY = ("unobserved", "environment")
+# Stands for the external inputs of the other jobs in a batch or a process, as an entry of `unchecked_inputs`.
+OTHER_INPUTS_NAME = "other_jobs.external_inputs"
 _EXTENSION_MODULE = re.compile(r"\.(?:cpython-[\w-]+|abi3)\.so\Z")  # Each site may build its own.
 
 

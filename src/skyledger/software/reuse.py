@@ -5,9 +5,11 @@ from typing import NamedTuple
 
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher
-from skyledger.software.evaluation import LISTING_SUFFIXES, PATH_ASPECTS, evaluate_fact
+from skyledger.software.evaluation import IDENTITY_PREFIX, LISTING_SUFFIXES, evaluate_fact, is_path_aspect
 from skyledger.software.exclusions import FIXED_EXCLUSIONS
 from skyledger.software.records import ABSENT, Record, format_name
+
+_DESCRIPTIVE_ASPECTS = ("role", "alias", "written", "environment", "unobserved")
 
 
 class StaleFact(NamedTuple):
@@ -41,10 +43,12 @@ def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iter
         if aspect == "unchecked":
             if not context.find_unchecked_pattern(name):
                 yield name, "is no longer in unchecked_inputs"
-        elif aspect in ("role", "written", "environment", "unobserved") or _is_excluded(name, context):
+        elif aspect in _DESCRIPTIVE_ASPECTS or _is_excluded(name, context):
             continue
-        elif aspect in PATH_ASPECTS:
-            paths.append((name, aspect, value))
+        elif is_path_aspect(aspect):
+            other_name = aspect.partition(IDENTITY_PREFIX)[2]
+            if not (other_name and _is_excluded(other_name, context)):
+                paths.append((name, aspect, value))
         elif aspect != "variable":
             yield name, f"could not be recorded: {value}"
         elif (current_value := context.declared_facts.get((aspect, name))) != value:
@@ -69,6 +73,11 @@ def _describe_change(aspect: str, recorded_value: str, current_value: str) -> st
         return "no longer exists" if current_value == ABSENT else "is new"
     if aspect in ("content", "bytecode", "size"):
         return "has other contents"
+    if aspect == "attributes":
+        return "has other extended attributes"
+    if other_name := aspect.partition(IDENTITY_PREFIX)[2]:
+        change = "now" if current_value == "True" else "no longer"
+        return f"is {change} the same file as {format_name(other_name)}"
     if aspect == "module":
         return f"now matches {current_value.replace('/', ' and ') or 'no module'}"
     if aspect in LISTING_SUFFIXES:

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from skyledger.software.exclusions import FIXED_EXCLUSIONS, KERNEL_PATH
-from skyledger.software.records import Record
+from skyledger.software.records import OTHER_INPUTS_NAME, Record
 
 
 class RecordSearch(NamedTuple):
@@ -22,6 +22,7 @@ def search_record(record: Record, key: str) -> RecordSearch:
         aspect in ("environment", "unobserved", "opaque")
         or (aspect == "unchecked" and not name.startswith(("env.", "network.")))
         for aspect, name in record.facts
+        if name != OTHER_INPUTS_NAME
     )
     return RecordSearch(
         files, not (has_omissions or KERNEL_PATH.match(key) or FIXED_EXCLUSIONS.find_pattern(key))

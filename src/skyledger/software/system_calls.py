@@ -22,7 +22,7 @@ class SystemCall(NamedTuple):
     directory_index: int | None = None
     path_index: int | None = None
     flags_index: int | None = None
-    extra_index: int = 0  # A `stat` buffer, a second path or a socket address.
+    extra_index: int = 0  # A result's buffer, a second path, an attribute's name or a socket address.
     fixed_flags: int = 0
     # The call stops only if this argument has this value, or any but 0 for None.
     condition: tuple[int, int | None] | None = None
@@ -34,11 +34,13 @@ class Architecture(NamedTuple):
     register_count: int  # In `NT_PRSTATUS`.
     number_register: int
     result_register: int
+    stack_register: int
     argument_registers: tuple[int, ...]
     stat_layout: (
         struct.Struct
     )  # The inode, mode and size, then the mtime and ctime as seconds and nanoseconds.
     calls: dict[int, SystemCall]
+    restartable_numbers: frozenset[int]  # See `Ptrace.restart_interrupted_call`.
 
 
 SYSTEM_CALLS = (
@@ -59,8 +61,14 @@ SYSTEM_CALLS = (
     SystemCall("fchmodat", 268, 53, "probe", 0, 1),
     SystemCall("fchmodat2", 452, 452, "probe", 0, 1),
     SystemCall("utimensat", 280, 88, "probe", 0, 1),
-    SystemCall("readlink", 89, None, "readlink", None, 0),
-    SystemCall("readlinkat", 267, 78, "readlink", 0, 1),
+    SystemCall("readlink", 89, None, "readlink", None, 0, None, 1),
+    SystemCall("readlinkat", 267, 78, "readlink", 0, 1, None, 2),
+    SystemCall("getxattr", 191, 8, "attributes", None, 0, None, 1),
+    SystemCall("lgetxattr", 192, 9, "attributes", None, 0, None, 1),
+    SystemCall("fgetxattr", 193, 10, "attributes", extra_index=1),
+    SystemCall("listxattr", 194, 11, "attributes", None, 0),
+    SystemCall("llistxattr", 195, 12, "attributes", None, 0),
+    SystemCall("flistxattr", 196, 13, "attributes"),
     SystemCall("chdir", 80, 49, "chdir", None, 0),
     SystemCall("execve", 59, 221, "execute", None, 0),
     SystemCall("execveat", 322, 281, "execute", 0, 1),
@@ -111,6 +119,30 @@ SYSTEM_CALLS = (
     SystemCall("msgget", 68, 186, "opaque", condition=(0, None)),
 )
 
+# These fail with EINTR whenever a signal wakes them. Those on sockets need a timeout. See signal(7).
+X86_64_WAITING_CALLS = {
+    "epoll_wait": 232,
+    "epoll_pwait": 281,
+    "epoll_pwait2": 441,
+    "rt_sigtimedwait": 128,
+    "semop": 65,
+    "semtimedop": 220,
+    "io_getevents": 208,
+    "connect": 42,
+    "accept": 43,
+    "accept4": 288,
+    "read": 0,
+    "readv": 19,
+    "recvfrom": 45,
+    "recvmsg": 47,
+    "recvmmsg": 299,
+    "write": 1,
+    "writev": 20,
+    "sendto": 44,
+    "sendmsg": 46,
+    "sendmmsg": 307,
+}
+
 ARCHITECTURES = {
     "x86_64": Architecture(
         audit_number=0xC000003E,
@@ -118,9 +150,11 @@ ARCHITECTURES = {
         register_count=27,
         number_register=15,
         result_register=10,
+        stack_register=19,
         argument_registers=(14, 13, 12, 7, 9, 8),
         stat_layout=struct.Struct("8xQ8xI20xq32x4q"),
         calls={call.x86_64_number: call for call in SYSTEM_CALLS if call.x86_64_number is not None},
+        restartable_numbers=frozenset(X86_64_WAITING_CALLS.values()),
     ),
     "aarch64": Architecture(
         audit_number=0xC00000B7,
@@ -128,8 +162,11 @@ ARCHITECTURES = {
         register_count=34,
         number_register=8,
         result_register=0,
+        stack_register=31,
         argument_registers=(0, 1, 2, 3, 4, 5),
         stat_layout=struct.Struct("8xQI28xq32x4q"),
         calls={call.aarch64_number: call for call in SYSTEM_CALLS if call.aarch64_number is not None},
+        # This kernel decides on a restart before the stop, and has overwritten the first argument.
+        restartable_numbers=frozenset(),
     ),
 }

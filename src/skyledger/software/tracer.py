@@ -1,6 +1,7 @@
 """Handles the ptrace stops of a process tree, and passes its system calls to a `Recorder`.
 
-The tracer changes no argument, result or signal. Its caller owns the wait loop.
+The tracer loads the import hook, and restarts the calls that only tracing has interrupted. It changes no
+other argument, result or signal. Its caller owns the wait loop.
 """
 
 import errno
@@ -13,6 +14,7 @@ from typing import NoReturn
 from skyledger.software import kernel
 from skyledger.software.calls import decode_call
 from skyledger.software.context import Context
+from skyledger.software.import_hook import inject_import_hook
 from skyledger.software.kernel import WAIT_FLAGS, Ptrace, Tracee, install_filter
 from skyledger.software.recorder import MARKER_PREFIX, Recorder
 from skyledger.software.signals import SignalMonitor
@@ -115,6 +117,7 @@ class Tracer:
         elif not event:
             code, sender_pid = self._ptrace.read_signal_origin(pid)
             self._signals.note_delivery(stop_signal, code, sender_pid, self._recorder.has_container)
+            self._ptrace.restart_interrupted_call(pid)
 
     def _finish_execution(self, thread: _Thread) -> None:
         """A thread that executes a program takes over the ID of its process's first thread."""
@@ -125,6 +128,12 @@ class Tracer:
         if former_pid != thread.pid:
             self._remove_thread(former_pid, 0)
         self._recorder.record_execution(thread, program_path)
+        # A container may lack the hook's directory, and a 32-bit program has another stack layout.
+        if (
+            not self._recorder.is_in_container(thread)
+            and self._ptrace.read_call_number(thread.pid) is not None
+        ):
+            inject_import_hook(self._ptrace, thread)
 
     def _enter_call(self, thread: _Thread) -> ResultHandler | None:
         """Return the function that needs the call's result."""
@@ -144,6 +153,9 @@ class Tracer:
         self, thread: _Thread, kind: SystemCall, arguments: tuple[int, ...]
     ) -> ResultHandler | None:
         recorder = self._recorder
+        if kind.operation == "attributes":
+            recorder.record_attributes(thread, kind, arguments)
+            return None
         if kind.path_index is not None:
             text = thread.read_string(arguments[kind.path_index])
             if text.startswith(MARKER_PREFIX):

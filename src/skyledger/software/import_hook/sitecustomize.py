@@ -11,6 +11,7 @@ A job may start any version of Python, so this file has no annotations and no ne
 """
 
 # mypy: ignore-errors
+import os
 import posix
 import sys
 
@@ -87,8 +88,18 @@ def _import_shadowed_module():
         sys.modules.setdefault(__name__, this_module)
 
 
+def _remove_directory(directory):
+    """Undo `inject_import_hook`."""
+    sys.path[:] = [item for item in sys.path if item != directory]
+    search_path = os.environ.get("PYTHONPATH", "")
+    if search_path == directory:
+        del os.environ["PYTHONPATH"]
+    elif search_path.startswith(directory):
+        os.environ["PYTHONPATH"] = search_path[len(directory) + 1 :]
+
+
 _MODULE_SUFFIXES = (".py", ".pyc", ".so")
-sys.path[:] = [item for item in sys.path if item != __file__.rpartition("/")[0]]
+_remove_directory(__file__.rpartition("/")[0])
 _machinery = sys.modules.get("_frozen_importlib_external")
 if hasattr(getattr(_machinery, "FileFinder", None), "_fill_cache"):
     _patch_importer(_machinery)

@@ -23,7 +23,6 @@ from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.resources import MIB_PER_GB, Resources
 from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE
 from skyledger.software.context import Context
-from skyledger.software.import_hook import add_import_hook
 from skyledger.software.observations import Observation
 from skyledger.system.procfs import list_descendants, read_thread_states
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
@@ -197,8 +196,7 @@ class ForkServer:
         """A worker's jobs get exactly the variables that their records have."""
         if not (observer := get_observer(pipeline, stage_name)):
             return build_job_environment(self._environment, pipeline.spec.stages[stage_name])
-        variables = dict(observer.context.variables)
-        return variables if observer.unobserved_cause else add_import_hook(variables)
+        return dict(observer.context.variables)
 
     @contextlib.asynccontextmanager
     async def open_child(

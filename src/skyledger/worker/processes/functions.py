@@ -25,6 +25,7 @@ from skyledger.worker.processes.function_server import ReplyBatch, Request, Setu
 from skyledger.worker.processes.launches import Report
 from skyledger.worker.processes.output_memory import check_output_size
 from skyledger.worker.processes.replies import Reply
+from skyledger.worker.processes.shared_inputs import SharedInputMonitor
 from skyledger.worker.processes.signals import build_sigterm_error, check_outside_signals
 from skyledger.worker.processes.space import SpaceMonitor
 from skyledger.worker.processes.timeouts import JobTimeout, limit_running_time
@@ -97,6 +98,7 @@ class FunctionProcess:
         self._signal_names: list[str] = []  # Those from outside since the last reply.
         self._config = key.pipeline.stages[key.stage_name].config
         self._stage_id = key.pipeline.spec.version, key.stage_name
+        self._shared_inputs: SharedInputMonitor | None = None
         self._on_idle = on_idle
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
@@ -123,6 +125,10 @@ class FunctionProcess:
         self.job_count += len(batch)
         if self._isolates_calls and self.layers:
             self.layers = (*self.layers[:-1], _NO_FACTS)
+        if self._tracing_context and self._config.external_inputs:
+            if self._isolates_calls or not self._shared_inputs:
+                self._shared_inputs = SharedInputMonitor(self._tracing_context)
+            self._shared_inputs.add_batch(batch)
         self._requests.put_nowait(Request(call_id, batch))
         try:
             return await unfinished
@@ -271,7 +277,8 @@ class FunctionProcess:
                 self._on_idle(self)
         if reply.results is not None:
             reply.results.log = log if reply.results.failures else ""
-            call.on_results(attach_observations(reply.results, self.layers))
+            layers = self.layers + (self._shared_inputs.observations if self._shared_inputs else ())
+            call.on_results(attach_observations(reply.results, layers))
 
     def _record_import_cause(self, cause: str) -> None:
         if self._stage_id not in self._context.reimported_stages:

@@ -1,0 +1,101 @@
+"""Compares the files that a variable selects, as in `sh $TOOLS/fit.sh`, where workers differ in its value.
+
+An *alias* is a path with the variable's name in place of its value. A path's `alias` fact has one
+`ALIAS:VALUE` for each of its aliases. Both parts are keyed hashes, because a password may occur in a path.
+"""
+
+import hmac
+import os
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Generic, TypeVar
+
+from skyledger.software.context import Context
+from skyledger.software.exclusions import NameFilter
+from skyledger.software.records import Facts, Record
+
+Source = TypeVar("Source")
+
+COMPARED_ASPECTS = ("content", "type", "size", "names")
+_HASH_BYTES = 8
+# Such a value, as a worker's index, could equal a detector's number or a band in a path by chance.
+_AMBIGUOUS_VALUE = re.compile(r"\d{0,3}|.", re.DOTALL)
+_MOVABLE_ROOTS = ("{prefix}", "{base_prefix}", "{home}")  # Their labels already are aliases.
+
+
+def build_alias_facts(facts: Facts, context: Context) -> Facts:
+    """Programs, libraries and modules need none, because their roles are compared."""
+    names = {name for aspect, name in facts if aspect in COMPARED_ASPECTS and ("role", name) not in facts}
+    text, entries = "\0".join(names), defaultdict(set)
+    for variable, value in context.variables.items():
+        if ("variable", f"env.{variable}") not in context.declared_facts:
+            continue
+        value_hash = context.declared_facts["variable", f"env.{variable}"][: 2 * _HASH_BYTES]
+        for part in _split_value(value, context):
+            for name in (name for name in names if part in name) if part in text else ():
+                if alias := _replace_part(name, part, variable):
+                    alias_hash = hmac.digest(context.key, os.fsencode(alias), "sha256")[:_HASH_BYTES].hex()
+                    entries[name].add(f"{alias_hash}:{value_hash}")
+    return {("alias", name): " ".join(sorted(items)) for name, items in entries.items()}
+
+
+def _split_value(value: str, context: Context) -> set[str]:
+    """Return the entries of a search path, as they are written and as the kernel reports them."""
+    parts: set[str] = set()
+    for part in value.split(":"):
+        is_path = part.startswith("/")
+        parts.update((os.path.normpath(part), os.path.realpath(part)) if is_path else (part,))
+    labelled_parts = set(map(context.label_path, parts)).difference(_MOVABLE_ROOTS)
+    return {part for part in labelled_parts if not _AMBIGUOUS_VALUE.fullmatch(part)}
+
+
+def _replace_part(name: str, part: str, variable: str) -> str | None:
+    """A path must be a prefix of `name`. Any other `part` must be a whole word in it."""
+    if part.startswith(("/", "{")):
+        return f"\0{variable}\0{name[len(part) :]}" if f"{name}/".startswith(f"{part}/") else None
+    pieces = re.split(rf"(?<![^\W_]){re.escape(part)}(?![^\W_])", name)
+    return f"\0{variable}\0".join(pieces) if len(pieces) > 1 else None
+
+
+class AliasComparison(Generic[Source]):
+    """A search path can give one alias several states in one attempt, so sets of states are compared."""
+
+    def __init__(self, unchecked: NameFilter) -> None:
+        self._unchecked = unchecked
+        # By aspect and alias, then by states: the source for each of up to two values of the variable.
+        self._sources: dict[tuple[str, str], dict[frozenset[str], dict[str, Source]]] = defaultdict(dict)
+        self._conflicting_keys: set[tuple[str, str]] = set()
+
+    def compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
+        """Yield each path of `record` that conflicts, with the earlier source."""
+        for (aspect, alias_hash, value_hash), states_by_name in self._group_states(record).items():
+            if (key := (aspect, alias_hash)) in self._conflicting_keys:
+                continue
+            states = frozenset(states_by_name.values())
+            for other_states, sources in self._sources[key].items():
+                other_sources = [item for value, item in sources.items() if value != value_hash]
+                if other_sources and not (states <= other_states or other_states <= states):
+                    self._conflicting_keys.add(key)
+                    names = (name for name, state in states_by_name.items() if state not in other_states)
+                    yield f"{min(names)} (selected by a variable)", other_sources[0]
+                    break
+            if len(sources := self._sources[key].setdefault(states, {})) < 2:
+                sources.setdefault(value_hash, source)
+
+    def _group_states(self, record: Record) -> dict[tuple[str, str, str], dict[str, str]]:
+        variables = {
+            value[: 2 * _HASH_BYTES]: name
+            for (aspect, name), value in record.facts.items()
+            if aspect == "variable"
+        }
+        groups: dict[tuple[str, str, str], dict[str, str]] = defaultdict(dict)
+        for (fact_aspect, name), entries in record.facts.items():
+            if fact_aspect != "alias" or self._unchecked.find_pattern(name):
+                continue
+            for alias_hash, _, value_hash in (entry.partition(":") for entry in entries.split()):
+                if not self._unchecked.find_pattern(variables.get(value_hash, "")):
+                    for aspect in COMPARED_ASPECTS:
+                        if (state := record.facts.get((aspect, name))) is not None:
+                            groups[aspect, alias_hash, value_hash][name] = state
+        return groups
