@@ -1,9 +1,8 @@
-"""Open bugs of the row accounting and of stated footprints."""
+"""Open bugs of the row accounting."""
 
 import numpy as np
 import pytest
-from skyledger.system.errors import InputError, ReleaseRefusedError
-from tests.plan.test_stated_geometry import build_wcs, load_rows  # noqa: F401
+from skyledger.system.errors import ReleaseRefusedError
 from tests.release.surveys import SurveyCampaign, make_survey_plan
 from tests.release.test_row_accounting import ISOLATED_POINTINGS, list_image_sources, select_nearby
 
@@ -24,9 +23,3 @@ def test_placeholder_rows_of_the_only_pointing_are_refused(tmp_path):
     plan = make_survey_plan(tmp_path, ISOLATED_POINTINGS[:1])
     with pytest.raises(ReleaseRefusedError):
         SurveyCampaign(plan, lambda job: np.vstack([list_sources(job), (0, 0)])).check_account()
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="a header in one column is not read")
-def test_rotation_in_a_header_column_is_refused(load_rows):  # noqa: F811
-    with pytest.raises(InputError):
-        load_rows([{"wcs": build_wcs(40).to_header_string()}])

@@ -1,5 +1,6 @@
 """A geometry that the exposure table states is covered by the plan, or the table is refused."""
 
+import json
 import re
 
 import astropy.table
@@ -329,3 +330,28 @@ def test_detector_rows_of_a_mosaic_are_compared_with_their_own_detectors(load_ro
 def test_angle_of_the_instrument_or_of_north_is_refused(load_rows, name):
     with pytest.raises(InputError, match=f"'{name}' may state an orientation"):
         load_rows([{name: 40}])
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        {"wcs": "image.head"},
+        {"details": build_wcs(40).to_header_string()},
+        {"details": json.dumps(dict(build_wcs(40).to_header()))},
+        {"area": json.dumps({"type": "Polygon", "coordinates": [list_corners(build_wcs(40)).tolist()]})},
+        {"area": format_polygon(list_corners(build_wcs(40)))},
+    ],
+)
+def test_geometry_that_is_not_parsed_needs_a_stated_rotation(load_rows, row):
+    with pytest.raises(InputError, match=f"'{next(iter(row))}' may state an orientation"):
+        load_rows([row])
+    assert convert_to_degrees(load_rows([row | {"rotation": 40}]).exposures.rotation) == pytest.approx([40])
+    assert not load_rows([row], unchecked=row).exposures.rotation.any()
+
+
+@pytest.mark.parametrize("dec", [89.8, -89.8, 89.97])
+def test_limits_near_a_pole_need_a_stated_rotation(load_rows, dec):
+    row = {"dec": dec} | name_limits(build_wcs(90, dec=dec))
+    with pytest.raises(InputError, match=r"RACMIN.*set exposures\.columns\.rotation"):
+        load_rows([row])
+    assert convert_to_degrees(load_rows([row | {"rotation": 90}]).exposures.rotation) == pytest.approx([90])

@@ -25,3 +25,4 @@ class PolicySpec(StoredMap, frozen=True):
     tolerated_exclusion_count: Annotated[int, Meta(ge=0), AddedIn(3)] = 0
     allow_distant_rows: Annotated[bool, AddedIn(4)] = False  # See `release.accounting`.
     exclude_after_s: Annotated[float, Meta(ge=0, le=1e9), AddedIn(4)] = 60.0
+    allow_rows_outside_survey: Annotated[bool, AddedIn(5)] = False  # See `release.accounting.verdict`.

@@ -31,7 +31,7 @@ from skyledger.plan.tables.grouping import (
 )
 from skyledger.plan.tables.instrument import check_instrument, has_bare_pointings, identify_camera
 from skyledger.plan.tables.readability import parse_site_sets
-from skyledger.plan.tables.statements import Layout, LinearWcs, Outline, Statement
+from skyledger.plan.tables.statements import Layout, Limits, LinearWcs, Outline, Statement
 from skyledger.plan.tables.values import (
     convert_to_scalars,
     find_angle_unit,
@@ -131,7 +131,6 @@ def read_exposure_table(
             table, statements, layout, has_size=bool(camera or size_deg), is_size_inferred=not camera
         )
         size_deg = enlarged_size_deg or size_deg
-        _check_orientation_names(table, config, statements, layout)
     rows, camera = layout.pointings, layout.camera
     row_ids = rows.ids
     if "detector" in columns:
@@ -155,13 +154,13 @@ def read_exposure_table(
         )
     else:
         camera, exposures, kept_rows = _sort_images(table, columns["detector"], camera, rows, row_ids)
+    kept_columns = selection.read_kept_columns(table, config)
+    if not mosaic:
+        _check_default_rotation(table, config, statements, layout, kept_columns)
     margin_arcsec = coverage.find_required_margin(table, statements, layout, input_margin_arcsec)
     camera = replace(camera, margin=math.radians(margin_arcsec / 3600))
 
-    kept = {
-        column.name: convert_to_scalars(table, column)
-        for column in selection.read_kept_columns(table, config)
-    }
+    kept = {column.name: convert_to_scalars(table, column) for column in kept_columns}
     find_distinct_rows(table, row_ids, kept, "omit that column from exposures.keep_columns")
     names = {key: columns[key].name for key in (*COLUMN_KEYS, "readable_at") if key in columns}
     if layout.has_rotation and "rotation" not in names:
@@ -190,16 +189,21 @@ def _require_rotation(table: Table, columns: dict[str, Column], config: Exposure
         raise _build_rotation_error(table, selection.find_orientation_names(table, config))
 
 
-def _check_orientation_names(
-    table: Table, config: ExposuresConfig, statements: list[Statement], layout: Layout
+def _check_default_rotation(
+    table: Table, config: ExposuresConfig, statements: list[Statement], layout: Layout, columns: list[Column]
 ) -> None:
     """Single images have the rotation 0 unless a column suggests another, and no outline shows its effect."""
     if layout.has_rotation or layout.is_north_up:
         return
     checked_names = coverage.list_names(statements)
-    names = [name for name in selection.find_orientation_names(table, config) if name not in checked_names]
+    candidates = selection.find_orientation_names(table, config, columns)
+    names = [name for name in candidates if name not in checked_names]
     oriented = [item for item in statements if isinstance(item, Outline | LinearWcs) and item.has_orientation]
-    if names and np.isnan(coverage.measure_outlines(oriented, layout)).any():
+    lacks_outline = np.isnan(coverage.measure_outlines(oriented, layout)).any(axis=0)
+    for limits in (item for item in statements if isinstance(item, Limits)):
+        if (lacks_outline & limits.find_polar_rows(layout)).any():
+            names += limits.names
+    if names and lacks_outline.any():
         raise _build_rotation_error(table, names)
 
 

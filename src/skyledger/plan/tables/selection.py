@@ -1,7 +1,7 @@
 """Decides which column of an exposure table has which meaning, and which columns jobs can read."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -62,6 +62,10 @@ _ROTATION_NAMES = re.compile(
 )
 _ROTATION_WORDS = frozenset(("pa", "roll", "rot", "theta", "twist", "yaw"))
 _UNRELATED_ANGLES = re.compile(r"psf|seeing|ellip|beam|moon|sun|wind|press|proto")
+# A whole header, WCS or shape in one column, which the planner does not parse.
+_CONTAINER_NAMES = re.compile(r"(fits|image|img)?(wcs|header|hdr)(text|str(ing)?|json)?|.*(geojson|wkb).*")
+_GEOMETRY_TEXT = re.compile(r"(?i)(?<![a-z])(?:(?:cd|pc)0*[12]_0*[12]|crota[12])\W*[=:]|polygon\W")
+_SCANNED_VALUE_COUNT = 100
 _REQUIRED_KEYS = ("id", "ra", "dec")
 
 
@@ -113,16 +117,26 @@ def choose_position_columns(
     return choose_columns(table, ("ra", "dec"), config)
 
 
-def find_orientation_names(table: Table, config: ExposuresConfig) -> list[str]:
-    """Return the names that suggest an orientation, whose sign and zero point are unknown."""
+def find_orientation_names(
+    table: Table, config: ExposuresConfig, columns: Iterable[Column] = ()
+) -> list[str]:
+    """Return the names that suggest an orientation, whose sign and zero point are unknown.
+
+    Each of `columns` also counts if its values hold a WCS or a polygon.
+    """
     unchecked = set(map(normalize_name, config.unchecked_columns))
+    geometry_names = {
+        column.name for column in columns if _GEOMETRY_TEXT.search(str(column.values[:_SCANNED_VALUE_COUNT]))
+    }
     return [
         name
         for name in table.names
         if (text := normalize_name(name)) not in unchecked
         and not _UNRELATED_ANGLES.search(text)
         and (
-            _ROTATION_NAMES.fullmatch(text)
+            name in geometry_names
+            or _CONTAINER_NAMES.fullmatch(text)
+            or _ROTATION_NAMES.fullmatch(text)
             or _ROTATION_WORDS.intersection(
                 map(str.lower, re.findall(r"[A-Z]?[a-z]+|[A-Z]+", name.partition("(")[0]))
             )

@@ -11,7 +11,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from skyledger.plan.arrays import FloatArray, IntArray
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
 from skyledger.plan.camera import Camera
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.images import convert_to_ra_dec
@@ -21,6 +21,7 @@ Offsets = NDArray[np.complex128]
 
 _NOMINAL_SIZE_ERROR = 0.1  # Archives round a field of view, and pad the outline of a mosaic.
 _MAX_DISTORTION = 0.02  # Of the distance from a WCS's reference point, for the terms that a table omits.
+_POLAR_DIAGONAL_COUNT = 3  # In a grid of shapes and angles, a rotation went unnoticed only within one.
 _DIRECTIONS = np.exp(2j * np.pi * np.arange(48) / 48)
 
 
@@ -189,6 +190,11 @@ class Limits:
     names: tuple[str, ...]
     ra: FloatArray  # With the shape (2, row), in either order.
     dec: FloatArray
+
+    def find_polar_rows(self, layout: Layout) -> BoolArray:
+        """Near a pole, the limits of an unrotated image can enclose those of a rotated one."""
+        diagonal = np.abs(layout.corners[0] - layout.corners[2])
+        return np.asarray(math.pi / 2 - np.abs(self.dec).max(axis=0) < _POLAR_DIAGONAL_COUNT * diagonal)
 
     def measure_excess(self, layout: Layout) -> FloatArray:
         if layout.detectors is None:
