@@ -4,9 +4,10 @@ The tracer sees which files a process reads, but not which of its jobs uses thei
 """
 
 import contextlib
+from typing import Any
 
-from skyledger.pipeline import ImageBatch, PatchBatch
 from skyledger.pipeline.external import MissingValueError
+from skyledger.pipeline.jobs import JobBatch
 from skyledger.software.context import Context
 from skyledger.software.observations import Observation
 from skyledger.software.records import OTHER_INPUTS_NAME
@@ -24,7 +25,7 @@ class SharedInputMonitor:
         self._context = context
         self._first_paths: set[str] | None = None
 
-    def add_batch(self, batch: ImageBatch | PatchBatch) -> None:
+    def add_batch(self, batch: JobBatch[Any]) -> None:
         for index in range(len(batch)):
             if self.observations:
                 return
