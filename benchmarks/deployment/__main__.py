@@ -1,6 +1,7 @@
 """Runs a scenario's campaign on separate machines, and records what limits it.
 
-Run `configure` once, and copy its directory to all machines. Start `cluster up` and `sample` on each,
+Run `configure` once, and copy its directory to all machines. On each, start `cluster up`, `sample`, and
+any worker through `python -m benchmarks.deployment.probe`. Start
 `observe` on one machine of each site, and then `publish` on one machine. Inject any faults yourself.
 Collect the machines' output directories under one directory, and pass that to `summarize`.
 """

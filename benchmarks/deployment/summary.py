@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.deployment.phases import print_phases
 from benchmarks.deployment.records import Record, read_records
 
 FULL_LOAD_PROGRESS = (0.15, 0.8)
@@ -24,13 +25,15 @@ def print_summary(directory: Path, interval_s: float = 10.0) -> None:
             print(
                 f"{command['name']}: exit code {command['exit_code']} at {command['time'] - started_at:.1f} s"
             )
+    samples = read_records(directory, "samples")
+    print_phases(read_records(directory, "activity"), samples, started_at)
     start, end = (
         max(item["time"] for item in statuses if item["done_job_count"] <= share * item["total_job_count"])
         for share in FULL_LOAD_PROGRESS
     )
     print(f"\nUnder full load, from {start - started_at:.0f} to {end - started_at:.0f} s")
     _print_latencies([command for command in commands if start <= command["time"] <= end])
-    _print_usage([sample for sample in read_records(directory, "samples") if start <= sample["time"] <= end])
+    _print_usage([sample for sample in samples if start <= sample["time"] <= end])
 
 
 def _print_progress(statuses: list[Record], started_at: float, interval_s: float) -> None:
@@ -90,7 +93,9 @@ def _print_usage(samples: list[Record]) -> None:
 
 def _compute_usage(before: Record, after: Record) -> dict[str, float]:
     usage: defaultdict[str, float] = defaultdict(float)
-    usage["busy cores"] = _compute_rate(before, after, "cpu_s") - _compute_rate(before, after, "idle_s")
+    rates = {key: _compute_rate(before, after, key) for key in ("cpu_s", "idle_s", "disk_wait_s", "steal_s")}
+    usage["busy cores"] = rates["cpu_s"] - rates["idle_s"] - rates["disk_wait_s"]
+    usage["stolen cores"] = rates["steal_s"]
     usage["sent MB/s"] = _compute_rate(before, after, "sent_bytes") / 1e6
     usage["written MB/s"] = _compute_rate(before, after, "written_bytes") / 1e6
     for pid, process in after["processes"].items():
