@@ -4,3 +4,62 @@
 
 One machine with 32 cores runs a fortieth of the year, and there the processes compete for cores. It cannot show whether the year on
 separate machines is limited by the workers' cores, a leader's thread, the disks or coordination. 260 machines are the fewest with a target (T2a).
+
+## The two-stage year at 63c20898
+
+One run of `year-narrow`: 417.6M jobs, nine 8-core registry machines, and 251 one-core machines with a store and a worker each. Round trips were 150 ms.
+Northmoor was cut off from 33 to 73 s, Lyra's leader was killed at 150 s, and two of Westhaven's machines were destroyed at 170 s. The machines are virtual, their
+traffic passes through tunnels on their own cores, and their processors differ by up to a factor of 2. `benchmarks/deployment` recorded everything.
+
+**Published after 545 s, against a limit of about 96 s.** It verified in 54 s. The limit is the largest of these:
+
+| Resource | Count | Least time |
+| --- | --- | ---: |
+| Registry disks | Two copies of a 205-byte row for each job, on nine disks of 200 MB/s | 96 s |
+| Workers' cores | 2.9 µs for an image job's function and 4.8 µs to hash its outputs (measured on one core of another machine): 13 s. Sending 2.2 kB for each job (copies of outputs, rows and manifests, and inputs) at the 63 MB/s that one core moves: 58 s | 71 s |
+| Stores' disks | The 1,054 GB that were written, on 249 disks of 200 MB/s | 21 s |
+
+| Phase | Start | Half of the machines | 90% | Last | Long tail |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `submit` (one machine) | 0 | | | 19 s | |
+| Image jobs | 19 s | 255 s | 257 s | 260 s | 3 s |
+| Patch jobs | 23 s | 259 s | 262 s | 264 s | 2 s |
+| Last checkpoints | 264 s | | | Under 270 s | |
+| Publication (one coordinator) | 270 s | | | 545 s | |
+
+The workers' machines up to the 90%, from the kernel's counters, with idle time divided by what the worker waited for:
+
+| Use | Share |
+| --- | ---: |
+| Sending and receiving in the kernel and the tunnel, and the jobs' short-lived forks. The counters do not separate these | 36% |
+| Store process | 20% |
+| Worker's processes | 17% |
+| Stolen by the host | 8% |
+| Waiting for the disk | Under 1% |
+| Waiting for a lease | 9% |
+| Waiting for the leader to commit a report | 4% |
+| Waiting for a lease's inputs, or its expansion | 4% |
+| Waiting for uploads | 1% |
+
+| Request, under full load (about 30 each) | Median | Slowest 1% |
+| --- | ---: | ---: |
+| `status` | 0.39 s | 0.49 s |
+| `jobs why` (the worse of its two forms) | 0.70 s | 1.00 s |
+| `trace` (likewise) | 0.65 s | 2.41 s |
+
+**The last machines** were at Northmoor, and were 93% busy while the others idled: its share of the last blocks was slightly too large. The tail is 2% of the run, so it is not the problem.
+
+### What stands in the way, largest first
+
+1. **Publication, 275 s.** I expected 15 s, as before rows were accounted for. The stores' logs show ten attempts of about 24 s. A profile of one coordinator had it in `np.unique`
+   on the year's 1.8M patches, four seconds after the next attempt had begun on another store. So its event loop probably starved, and the leader gave it up.
+   Sorting instead takes 1.8 s against 9.2 s on one core, and holds the GIL for at most 0.04 s against 1.5 s. Each attempt also made its passes over the manifests one after another, and each pass
+   chose the dead stores again, at 2 s for each connection. A store that has failed is now chosen last.
+2. **Busy machines.** They were 81% busy under load, and sent 22 MB/s each: 3.2 kB for each job. Hashing was 46% of a worker's samples, and a store's time was mostly TLS and system calls.
+   The registry followers wrote 130 to 167 MB/s, near their disks' limit. So the steady 2.25M jobs/s can grow by about a fifth before rows must shrink.
+3. **The outage.** Northmoor's 38M results were refused, which is 17 s of the whole cluster.
+4. **`submit`, 19 s,** while every worker idles.
+5. **`max_unaccepted_jobs`.** Lyra stopped twice, for about 33 s in all, with 21 to 24M unaccepted jobs. Acceptance lags by 10 s normally, and by more after a fence. This is the 9% that waited for a lease.
+6. **Rebalancing** moved 68M jobs besides the 130M at Northmoor's return, mostly because Lyra's stops looked like a lower rate.
+
+The killed leader was replaced in 2.0 s. No election happened without a fault.

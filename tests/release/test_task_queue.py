@@ -37,3 +37,11 @@ def test_failing_task_avoids_a_stale_site_first_and_has_bounded_attempts():
         sites.append(attempt.site)
         is_exhausted = queue.record_failure(attempt, now)
     assert sites[:3] == ["westhaven", "lyra", "westhaven"] and len(sites) <= MAX_FAILURES
+
+
+def test_holder_that_has_failed_is_avoided_while_another_store_is_idle():
+    queue = TaskQueue(STORES)
+    queue.add_task(1, {"lyra": ["lyra-0"]})
+    (attempt,) = queue.start_attempts(0)
+    queue.record_failure(attempt, 2)
+    assert [attempt.store for attempt in queue.start_attempts(2 + MAX_BACKOFF_S)] == ["lyra-1"]

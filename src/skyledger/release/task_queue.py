@@ -46,6 +46,7 @@ class TaskQueue:
         self._running: dict[_Task, None] = {}
         self._idle = {site: dict.fromkeys(names) for site, names in stores.items()}
         self._failed_attempts: list[Attempt] = []  # The attempts whose stores are not idle again yet.
+        self._failed_stores: set[str] = set()  # Their last attempt failed.
         self._timers: defaultdict[str, RetryTimer] = defaultdict(create_store_timer)
         # A task stays in these queues after it starts, and is dropped when it reaches the front.
         self._by_site: dict[str, deque[_Task]] = {site: deque() for site in stores}
@@ -88,6 +89,7 @@ class TaskQueue:
         task = self._end_attempt(attempt)
         self._idle[attempt.site][attempt.store] = None
         self._timers[attempt.store].record_success(now)
+        self._failed_stores.discard(attempt.store)
         if task.is_done:
             return False
         task.is_done = True
@@ -101,6 +103,7 @@ class TaskQueue:
         task = self._end_attempt(attempt)
         self._failed_attempts.append(attempt)
         self._timers[attempt.store].record_failure(now)
+        self._failed_stores.add(attempt.store)
         task.failure_counts[attempt.site] += 1
         for site in task.failure_counts:
             self._by_site[site].appendleft(task)
@@ -109,8 +112,10 @@ class TaskQueue:
         return not task.is_done and not task.attempts and sum(task.failure_counts.values()) >= MAX_FAILURES
 
     def _select_store(self, task: _Task, site: str) -> str:
+        """A dead holder would delay each of its tasks by a connection's timeout."""
         idle = self._idle[site]
-        return next((store for store in task.holders if store in idle), next(iter(idle)))
+        stores = (store for store in (*task.holders, *idle) if store in idle)
+        return next((store for store in stores if store not in self._failed_stores), next(iter(idle)))
 
     def _is_straggler(self, task: _Task, now: float) -> bool:
         if task.is_done or len(task.attempts) == MAX_COPIES or not self._finished_cost:

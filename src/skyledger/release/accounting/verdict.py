@@ -14,7 +14,7 @@ import numpy as np
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.rows_header import POSITION_CAUSES, PositionFault
-from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.plan import Plan
 from skyledger.plan.sphere import ARCSECOND
@@ -166,20 +166,24 @@ class TableVerdict:
         A cone around the patch differs between jobs with equal inputs, and a list is equal for other inputs.
         """
         jobs = self._all_jobs[self._all_jobs["has_sample"] & ~self._all_jobs["is_excluded"]]
-        positions, inputs = np.unique([jobs["position_digest"], jobs["input_digest"]], axis=1)
-        digests, input_counts = np.unique(positions, return_counts=True)
-        is_function = len(np.unique(inputs)) == len(inputs) < len(jobs)
+        # Only sorts: `np.isin` and a plain `np.unique` hold the GIL for seconds on a year's patches.
+        order = jobs["input_digest"].argsort()
+        positions, inputs = jobs["position_digest"][order], jobs["input_digest"][order]
+        is_repeat = inputs[1:] == inputs[:-1]
+        is_function = is_repeat.any() and (positions[1:] == positions[:-1])[is_repeat].all()
         # With one set of inputs, only a row beyond the reach of any pointing error shows a list.
-        if not is_function or (len(inputs) == 1 and self._counts[:, [Fate.DISTANT, Fate.REMOTE]].any()):
+        if not is_function or (is_repeat.all() and self._counts[:, [Fate.DISTANT, Fate.REMOTE]].any()):
             return np.zeros(len(self._jobs), np.bool_)
-        return np.isin(self._jobs["position_digest"], digests[input_counts == 1])
+        digests, queries = np.sort(positions[np.append(True, ~is_repeat)]), self._jobs["position_digest"]
+        result: BoolArray = digests.searchsorted(queries, "right") - digests.searchsorted(queries) == 1
+        return result
 
     def _find_list_jobs(self) -> BoolArray:
         """Return whether each job returned the same positions as others, and some of those are published."""
         jobs, row_counts = self._jobs, self._all_jobs["row_count"]
         digests = self._all_jobs["position_digest"].copy()
         known_digests = digests[digests != 0]
-        has_one_digest = len(np.unique(known_digests)) == 1
+        has_one_digest = len(sort_unique(known_digests)) == 1
         # A job before rows version 4 has no digest, and a count of the dropped rows only for the catalog.
         if self._is_catalog and has_one_digest and len(known_digests) > 1:
             returned_counts = row_counts + self._all_jobs["dropped_count"]
