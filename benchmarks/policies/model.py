@@ -53,7 +53,7 @@ class Model:
         self._published_bytes = int(options.time_scale * sizes["patch"]["catalog"])
         patch_job_count = sum(map(self._scale_patch_jobs, range(graph.shard_count), graph.job_counts))
         self.ideal_s = options.time_scale * compute_ideal_seconds(
-            scenario, graph.image_job_count, patch_job_count
+            scenario, {"image": graph.image_job_count, "patch": patch_job_count}
         )
         self.now, self.step_s = 0.0, self.ideal_s / STEPS_PER_IDEAL_MAKESPAN
         self.round_trip_s = testbed.round_trip_ms / 1000

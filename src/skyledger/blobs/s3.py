@@ -134,14 +134,21 @@ class S3BlobStore:
         return None
 
     def list_names(self, directory: str) -> list[str]:
-        prefix, keys = f"{self._prefix}{directory}/", []
-        parameters = {"Prefix": prefix, "Delimiter": "/"}
+        prefix = f"{self._prefix}{directory}/"
+        keys = self._list_keys(Prefix=prefix, Delimiter="/")
+        return sorted(key.removeprefix(prefix).rstrip("/") for key in keys if key != prefix)
+
+    def count_blobs(self, prefix: str) -> int:
+        return len(self._list_keys(Prefix=f"{self._prefix}{prefix}"))
+
+    def _list_keys(self, **parameters: str) -> list[str]:
+        keys = []
         while True:
             page = self._send_request("list_objects_v2", **parameters)
             keys += [item["Key"] for item in page.get("Contents", ())]
             keys += [item["Prefix"] for item in page.get("CommonPrefixes", ())]
             if not page.get("IsTruncated"):
-                return sorted(key.removeprefix(prefix).rstrip("/") for key in keys if key != prefix)
+                return keys
             parameters["ContinuationToken"] = page["NextContinuationToken"]
 
 

@@ -105,6 +105,9 @@ def _print_summary(report: Report, paths: OutputPaths) -> None:
     )
     if report.efficiency is not None:
         print(f"ideal:   {report.ideal_s:.1f} s, efficiency {report.efficiency:.3f}")
+    if report.lower_bound_s and report.makespan_s:
+        ratio = report.lower_bound_s / report.makespan_s
+        print(f"bound:   {report.lower_bound_s:.1f} s with the faults, {ratio:.3f} of the makespan")
     for fault in report.faults:
         if not fault.fired:
             print(f"fault never fired: {fault}")

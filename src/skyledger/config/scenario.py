@@ -11,10 +11,12 @@ from msgspec import Meta
 from skyledger.config.campaign import SCENARIO_KEYS, CampaignConfig, load_campaign
 from skyledger.config.cluster import MAX_SITE_COUNT, MIN_PACK_COPIES, Role
 from skyledger.config.loading import convert_document, read_toml
+from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
 from skyledger.config.storage import parse_storage_url
 
 MAX_WORKER_PROCESSES = 1000  # The limit is per site.
+OWNER_SITE = "owner"  # As a fault's `site`: the one that starts the first job of `at_stage`.
 
 Bandwidth = Annotated[float, Meta(ge=0.001, le=1e6)]
 
@@ -78,11 +80,13 @@ _ACTION_KEYS = {
 
 
 class Trigger(NamedTuple):
-    """Exactly one field is set."""
+    """Exactly one of the `at_` fields is set."""
 
     at_progress: float | None = None
     at_s: float | None = None
     at_event: str | None = None
+    at_stage: str | None = None
+    delay_s: float = 0.0  # After `at_stage`.
 
 
 class Fault(Section, frozen=True):
@@ -91,6 +95,8 @@ class Fault(Section, frozen=True):
     at_progress: Fraction | None = None
     at_s: Seconds | None = None
     at_event: Literal["publish"] | None = None
+    at_stage: str | None = None
+    delay_s: Seconds = 0.0
     duration_s: Seconds | None = None
     until_done_jobs: PositiveInt | None = None
     peer: str | None = None
@@ -105,8 +111,12 @@ class Fault(Section, frozen=True):
         keys = [
             field.name for field in msgspec.structs.fields(self) if getattr(self, field.name) != field.default
         ]
-        if sum(key in Trigger._fields for key in keys) != 1:
-            raise ValueError("set exactly one of at_progress, at_s and at_event")
+        if sum(key.startswith("at_") for key in keys) != 1:
+            raise ValueError("set exactly one of at_progress, at_s, at_event and at_stage")
+        if self.delay_s and self.at_stage is None:
+            raise ValueError("delay_s requires the key at_stage")
+        if self.hits_owner and self.peer is not None:
+            raise ValueError(f'site = "{OWNER_SITE}" does not accept the key peer, which may be that site')
         required, optional = _ACTION_KEYS[self.action]
         for key in required:
             if key not in keys:
@@ -126,7 +136,11 @@ class Fault(Section, frozen=True):
 
     @property
     def trigger(self) -> Trigger:
-        return Trigger(self.at_progress, self.at_s, self.at_event)
+        return Trigger(self.at_progress, self.at_s, self.at_event, self.at_stage, self.delay_s)
+
+    @property
+    def hits_owner(self) -> bool:
+        return self.site == OWNER_SITE and self.at_stage is not None
 
 
 class TestbedConfig(Section, frozen=True):
@@ -187,11 +201,27 @@ class Scenario(Section, frozen=True):
         worker_count = sum(self.testbed.count_nodes(site, Role.WORKER) for site in self.sites)
         return worker_count * self.testbed.slots_per_worker
 
+    def list_target_sites(self, fault: Fault) -> list[str]:
+        """Return the sites that `fault` may hit. Only one with workers can start a job."""
+        if fault.hits_owner:
+            return [site for site in self.sites if self.testbed.count_nodes(site, Role.WORKER)]
+        return [fault.site]
+
     def _check_site(self, key: str, site: str) -> None:
         if site not in self.sites:
             raise ValueError(f"{key}: {site!r} is not one of the sites in shares: {', '.join(self.sites)}")
 
     def _check_fault(self, key: str, fault: Fault) -> None:
+        if fault.at_stage is not None:
+            stages = resolve_pipeline(self.campaign.pipeline).stages
+            if fault.at_stage not in stages:
+                raise ValueError(f"{key}.at_stage: {fault.at_stage!r} is not one of {', '.join(stages)}")
+        if fault.hits_owner and OWNER_SITE in self.sites:
+            raise ValueError(f"{key}.site: {OWNER_SITE!r} is ambiguous with at_stage; rename that site")
+        for site in self.list_target_sites(fault):
+            self._check_target(key, msgspec.structs.replace(fault, site=site))
+
+    def _check_target(self, key: str, fault: Fault) -> None:
         self._check_site(f"{key}.site", fault.site)
         if fault.peer is not None:
             self._check_site(f"{key}.peer", fault.peer)

@@ -6,6 +6,8 @@ import signal
 from pathlib import Path
 from random import Random
 
+from msgspec.structs import replace
+
 from skyledger.config.cluster import Role
 from skyledger.config.scenario import Action, Fault
 from skyledger.deploy.replacement import write_replacement
@@ -43,10 +45,15 @@ class FaultAction:
         self._old_disks_directory = self._scratch_directory / "replaced"
         self._nodes: list[LocalNode] = []
 
+    def set_fault(self, fault: Fault) -> None:
+        """Call before `apply_fault`, once the site of a fault that `hits_owner` is known."""
+        self._fault = fault
+
     async def copy_disks(self) -> None:
         """Prepare a `rollback_disk`. Nodes are copied in turn, so that the site keeps its quorum."""
-        for node in list_candidates(self._testbed, self._fault):
-            await node.copy_disk(self._get_copy_directory(node))
+        for site in self._testbed.scenario.list_target_sites(self._fault):
+            for node in list_candidates(self._testbed, replace(self._fault, site=site)):
+                await node.copy_disk(self._get_copy_directory(node))
 
     async def apply_fault(self, nodes: list[LocalNode]) -> None:
         self._nodes = nodes

@@ -31,7 +31,13 @@ from skyledger.system.clock import get_time
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 from skyledger.testbed import disk_hang
-from skyledger.testbed.disks import measure_disk_usage, remove_path, remove_subdirectories
+from skyledger.testbed.disks import (
+    count_files,
+    count_s3_objects,
+    measure_disk_usage,
+    remove_path,
+    remove_subdirectories,
+)
 from skyledger.testbed.links import Link, open_link
 from skyledger.testbed.nodes import LocalNode
 from skyledger.testbed.output import OutputPaths, lock_output_directory
@@ -58,15 +64,22 @@ DEFAULT_OPTIONS = TestbedOptions()
 
 class Testbed:
     def __init__(
-        self, scenario: Scenario, paths: OutputPaths, cluster: ClusterConfig, restart_workers: bool = False
+        self,
+        scenario: Scenario,
+        paths: OutputPaths,
+        cluster: ClusterConfig,
+        restart_workers: bool = False,
+        cluster_id: str = "",
     ) -> None:
         self.scenario = scenario
         self.paths = paths
         self.cluster = cluster
+        self.cluster_id = cluster_id
         self.nodes: list[LocalNode] = []
         self.links: list[Link] = []
         self.operators: dict[str, OperatorClient] = {}  # By site.
         self.peak_disk_bytes = 0
+        self.file_count = self.peak_file_count = 0  # On all stores and storage.
         self.peak_store_bytes: dict[str, int] = {}
         self._restart_workers = restart_workers
 
@@ -104,6 +117,17 @@ class Testbed:
             stores = (node for node in self.nodes if (node.site, node.role) == (site, Role.STORE))
             site_bytes = sum(used_bytes.get(self.paths.data / node.name, 0) for node in stores)
             self.peak_store_bytes[site] = max(self.peak_store_bytes.get(site, 0), site_bytes)
+        self.file_count = await asyncio.to_thread(self._count_stored_files)
+        self.peak_file_count = max(self.peak_file_count, self.file_count)
+
+    def _count_stored_files(self) -> int:
+        directories = [node.data_directory for node in self.nodes if node.role == Role.STORE]
+        file_count = count_files([*directories, *map(self.paths.get_shared_storage, self.scenario.sites)])
+        for site, config in self.cluster.sites.items():
+            if config.storage and config.uses_s3:
+                with contextlib.suppress(OSError):  # The site's `status` reports its storage's errors.
+                    file_count += count_s3_objects(config.storage, f"{self.cluster_id}/{site}/")
+        return file_count
 
 
 @contextlib.asynccontextmanager
@@ -121,10 +145,10 @@ async def open_testbed(
         paths.create_cluster_directory()
         write_cluster(cluster, paths.cluster_file)
         initialize_cluster(paths.cluster_file)
-        _form_cluster(cluster, paths)
+        _form_cluster(cluster, paths, cluster_id := draw_cluster_id(random.Random()))
         await asyncio.to_thread(_prepare_storage, scenario, paths)
 
-        testbed = Testbed(scenario, paths, cluster, options.restart_workers)
+        testbed = Testbed(scenario, paths, cluster, options.restart_workers, cluster_id)
         group = await stack.enter_async_context(open_process_group(paths.logs))
         for proxy in cluster.proxies:
             is_local = proxy.sites[0] == proxy.sites[1]
@@ -153,10 +177,9 @@ async def open_site_operator(
         yield OperatorClient(wrap_network(network) if wrap_network else network, cluster)
 
 
-def _form_cluster(cluster: ClusterConfig, paths: OutputPaths) -> None:
+def _form_cluster(cluster: ClusterConfig, paths: OutputPaths, cluster_id: str) -> None:
     """Install the seeds and the stamps, because a fault may hit before all nodes have started."""
     (paths.cluster / SEED_DIRECTORY).rename(paths.data)
-    cluster_id = draw_cluster_id(random.Random())
     for name in cluster.nodes:
         write_stamp(LocalDisk(paths.data / name), build_stamp(cluster, name, cluster_id))
 
@@ -192,7 +215,10 @@ def _build_cluster(
     }
     # A proxy inside a site costs CPU time and latency, so only `isolate_node` gets one.
     local_pairs = {
-        (fault.site, fault.site) for fault in scenario.faults if fault.action == Action.ISOLATE_NODE
+        (site, site)
+        for fault in scenario.faults
+        if fault.action == Action.ISOLATE_NODE
+        for site in scenario.list_target_sites(fault)
     }
     pairs = [*itertools.combinations(scenario.sites, 2), *sorted(local_pairs)]
     return ClusterConfig(

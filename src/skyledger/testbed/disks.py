@@ -4,9 +4,12 @@ import contextlib
 import os
 import shutil
 import subprocess
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
+
+from skyledger.blobs.backends import open_blob_store
 
 MAX_CORRUPTED_FILES = 100
 TIMESTAMP_RESOLUTION_S = 1.0
@@ -70,3 +73,16 @@ def measure_disk_usage(directory: Path) -> dict[Path, int]:
     output = subprocess.run(["du", "-k", "-d1", directory], capture_output=True, check=False).stdout
     rows = (line.split(b"\t", 1) for line in output.splitlines())
     return {Path(os.fsdecode(path)): int(size) * 1024 for size, path in rows}
+
+
+def count_files(directories: Sequence[Path]) -> int:
+    """Return the number of regular files below `directories`. `find` is used for the same reasons as `du`."""
+    command: list[str | Path] = ["find", *directories, "-type", "f", "-printf", "."]
+    return len(subprocess.run(command, capture_output=True, check=False).stdout)
+
+
+def count_s3_objects(url: str, prefix: str) -> int:
+    from skyledger.blobs.s3 import S3BlobStore  # Deferred, because boto3 is optional.
+
+    blobs = open_blob_store(url, 1)
+    return blobs.count_blobs(prefix) if isinstance(blobs, S3BlobStore) else 0

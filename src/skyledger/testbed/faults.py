@@ -42,6 +42,10 @@ class _ScheduledFault:
         self.record = FaultRecord(fault.action, fault.site, fault.peer)
         self.applied = asyncio.Event()
 
+    def set_site(self, site: str) -> None:
+        self.fault, self.record.site = msgspec.structs.replace(self.fault, site=site), site
+        self.action.set_fault(self.fault)
+
 
 class FaultInjector:
     def __init__(self, testbed: Testbed, monitor: StatusMonitor) -> None:
@@ -92,6 +96,9 @@ class FaultInjector:
                 await self._wait_for_trigger(_compute_midpoint(trigger))
                 await entry.action.copy_disks()
         await self._wait_for_trigger(trigger)
+        for entry in group:
+            if trigger.at_stage and entry.fault.hits_owner:
+                entry.set_site(self._monitor.stage_starts[trigger.at_stage].site)
         targets = await select_targets(self._testbed, [entry.fault for entry in group])
         for entry, nodes in zip(group, targets, strict=True):
             tasks.create_task(self._run_fault(entry, nodes, tasks))
@@ -103,6 +110,9 @@ class FaultInjector:
             await self._monitor.wait_until(
                 lambda: self._monitor.has_campaign and self._monitor.progress >= progress
             )
+        elif (stage := trigger.at_stage) is not None:
+            start = await self._monitor.wait_until(lambda: self._monitor.stage_starts.get(stage))
+            await asyncio.sleep(start.time + trigger.delay_s - get_time())
         else:
             await self._publication_started.wait()
 
@@ -137,7 +147,9 @@ class FaultInjector:
 
 
 def _compute_midpoint(trigger: Trigger) -> Trigger:
-    """Return the trigger halfway between the submission and `trigger`."""
+    """Return the trigger halfway between the submission and `trigger`, or a stage's start and its delay."""
+    if trigger.at_stage is not None:
+        return trigger._replace(delay_s=trigger.delay_s / 2)
     if trigger.at_s is not None:
         return Trigger(at_s=trigger.at_s / 2)
     return Trigger(at_progress=0.5 if trigger.at_progress is None else trigger.at_progress / 2)

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import BinaryIO, NamedTuple, TypeVar
 
 import msgspec
 
@@ -22,11 +22,17 @@ STATUS_TIMEOUT_S = 3.0
 LOG_INTERVAL_S = 1.0
 
 
+class StageStart(NamedTuple):
+    site: str
+    time: float  # By `get_time`.
+
+
 class StatusMonitor:
     def __init__(self, operators: Mapping[str, OperatorClient], log_path: Path) -> None:
         self.statuses: dict[str, Status] = {}  # The last answer of each site.
         self.errors: dict[str, RpcError] = {}  # For the sites whose last poll failed.
         self.peak_unaccepted_job_count = 0
+        self.stage_starts: dict[str, StageStart] = {}  # By stage: the first one that a poll has shown.
         self._operators = operators
         self._log_path = log_path
         self._updated = asyncio.Event()
@@ -81,6 +87,8 @@ class StatusMonitor:
             else:
                 self.statuses[site] = status
                 self.errors.pop(site, None)
+                for stage in status.sites[site].started_stages:
+                    self.stage_starts.setdefault(stage, StageStart(site, get_time()))
                 unaccepted_count = status.done_job_count - status.accepted_job_count
                 self.peak_unaccepted_job_count = max(self.peak_unaccepted_job_count, unaccepted_count)
                 if status.campaign and (

@@ -13,6 +13,7 @@ from skyledger.protocol.operator import SiteStatus, SlotUsage, Status, StoreByte
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.faults import FaultRecord
+from skyledger.testbed.lower_bound import compute_lower_bound
 
 REPORT_FORMAT_VERSION = 1
 UTILIZATION_PHASES = {"done_15_percent_at_s": 0.15, "done_80_percent_at_s": 0.8}
@@ -39,10 +40,12 @@ class Report(msgspec.Struct, kw_only=True):
     makespan_s: float | None = None
     accepted_jobs_per_s: float | None = None
     ideal_s: float | None = None
+    lower_bound_s: float | None = None
     efficiency: float | None = None
     utilization: float | None = None
     image_job_count: int = 0
     patch_job_count: int = 0
+    job_counts: dict[str, int] = {}  # By stage.
     output_row_count: int = 0
     catalog_row_count: int = 0
     dropped_row_count: int | None = 0
@@ -66,6 +69,8 @@ class Report(msgspec.Struct, kw_only=True):
     resources: dict[str, RoleUsage] = {}
     peak_disk_bytes: int = 0
     peak_store_bytes: dict[str, int] = {}
+    peak_file_count: int = 0
+    file_count: int = 0
     faults: list[FaultRecord] = []
 
     def record_statuses(self, latest: Status, statuses: Mapping[str, Status]) -> None:
@@ -97,7 +102,9 @@ class Report(msgspec.Struct, kw_only=True):
             return
         self.accepted_jobs_per_s = self.accepted_job_count / self.makespan_s
         self.slot_seconds["idle"] = self.slot_count * self.makespan_s - sum(self.slot_seconds.values())
-        self.ideal_s = compute_ideal_seconds(scenario, self.image_job_count, self.patch_job_count)
+        if self.job_counts:
+            self.ideal_s = compute_ideal_seconds(scenario, self.job_counts)
+            self.lower_bound_s = compute_lower_bound(scenario, self.job_counts)
         if self.published and self.ideal_s:
             self.efficiency = self.ideal_s / self.makespan_s
             start_s, end_s = (self.phases.get(key, 0.0) for key in UTILIZATION_PHASES)
@@ -119,6 +126,7 @@ class Report(msgspec.Struct, kw_only=True):
         self.resources["runner"] = RoleUsage(1, cpu_s, cpu_s, peak_rss_bytes)
         self.peak_disk_bytes = testbed.peak_disk_bytes
         self.peak_store_bytes = testbed.peak_store_bytes
+        self.peak_file_count, self.file_count = testbed.peak_file_count, testbed.file_count
         for link in testbed.links:
             if not link.is_local:
                 self.link_bytes.update(link.byte_counts)
@@ -127,12 +135,11 @@ class Report(msgspec.Struct, kw_only=True):
         path.write_bytes(msgspec.json.format(msgspec.json.encode(self)) + b"\n")
 
 
-def compute_ideal_seconds(scenario: Scenario, image_job_count: int, patch_job_count: int) -> float | None:
+def compute_ideal_seconds(scenario: Scenario, job_counts: Mapping[str, float]) -> float | None:
     """Return the expected sleep of one normal attempt of every job, divided by the slot count."""
     synthetic = scenario.campaign.pipeline.synthetic
     if synthetic is None:
         return None
-    job_counts = {"image": image_job_count, "patch": patch_job_count}
     return synthetic.compute_slot_seconds(job_counts) / scenario.slot_count
 
 

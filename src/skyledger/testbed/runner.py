@@ -170,6 +170,8 @@ class ScenarioRun:
                 self.report.makespan_s = get_time() - self._started_at
             progress_task.cancel()
             self._injector.cancel_triggers()
+            for stage, start in self.monitor.stage_starts.items():
+                self.report.phases[f"{stage}_started_at_s"] = start.time - self._started_at
             logger.info("published release %s after %.1f s", self.report.release, self.report.makespan_s)
             with _time_phase(self.report, "export_s"):
                 self.report.row_accounts = (await self._publisher.export_campaign()).row_accounts or {}
@@ -205,13 +207,11 @@ class ScenarioRun:
             plan = replace(plan, pipeline=pin_pipeline(plan.pipeline, self._scenario.directory))
         self.report.image_job_count = plan.graph.image_job_count
         self.report.patch_job_count = plan.graph.patch_job_count
+        self.report.job_counts = plan.graph.stage_job_counts
         with _time_phase(self.report, "submit_s"):
             await self._testbed.operators[self._scenario.sites[0]].submit_campaign(campaign, plan)
-        logger.info(
-            "submitted %d image jobs and %d patch jobs",
-            plan.graph.image_job_count,
-            plan.graph.patch_job_count,
-        )
+        *counts, last_count = (f"{count} {stage} jobs" for stage, count in self.report.job_counts.items())
+        logger.info("submitted %s and %s", ", ".join(counts), last_count)
 
     async def _publish_release(self) -> None:
         site = await self._publisher.wait_for_final_state()
