@@ -4,18 +4,18 @@ import math
 
 from msgspec.structs import replace
 
-from skyledger.registry.scheduling.balancing import Balancer
+from skyledger.registry.scheduling.backlogs import PhaseBacklogs
 
 _SCHEDULING = "skyledger.registry.scheduling"
-_BALANCING = f"{_SCHEDULING}.balancing"
-_estimate_backlog = Balancer._estimate_backlog
+_BALANCING = f"{_SCHEDULING}.rebalancing"
+_estimate_backlog = PhaseBacklogs._estimate_backlog
 
 ABLATIONS: dict[str, dict[str, object]] = {
     "none": {},
     "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0, f"{_BALANCING}.UNSTEADY_IMBALANCE_RATIO": 0.0},
     "persistence": {"skyledger.registry.scheduling.reassignment.PERSISTENCE_SHARE": 0.0},
     "backlog-correction": {
-        f"{_BALANCING}.Balancer._estimate_backlog": lambda self, report: _estimate_backlog(
+        f"{_SCHEDULING}.backlogs.PhaseBacklogs._estimate_backlog": lambda self, report: _estimate_backlog(
             self, replace(report, capacity=replace(report.capacity, has_runnable_jobs=False))
         )
     },

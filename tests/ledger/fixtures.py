@@ -30,12 +30,12 @@ PIPELINE = PipelineSpec(
 )
 
 
-def build_spec(graph=GRAPH, name=CAMPAIGN, plan=b"plan", **policy):
+def build_spec(graph=GRAPH, name=CAMPAIGN, plan=b"plan", pipeline=None, **policy):
     return CampaignSpec(
         name,
         describe_document(name, plan),
         graph,
-        PIPELINE,
+        pipeline or PIPELINE,
         Policy(**policy).build_spec(),
         dict.fromkeys(SITES, 1.0),
     )

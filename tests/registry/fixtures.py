@@ -79,7 +79,7 @@ class SiteHarness:
         self.complete_jobs(block, range(graph.job_counts[block]))
         inputs = [
             self.campaign.get_local_seal(source) or self.campaign.ledger.records[source].seal
-            for source in graph.inputs[block]
+            for source in graph.all_inputs[block]
         ]
         seal = build_seal(block, inputs, **arguments)
         self.apply_entry(BlockSealed(seal))

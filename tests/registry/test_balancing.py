@@ -5,6 +5,7 @@ from skyledger.plan.partition import assign_blocks
 from skyledger.protocol.sites import Capacity, SiteReport
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.registry.scheduling.link_rate import LinkRateEstimator
+from skyledger.registry.scheduling.rebalancing import Rebalancer
 from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness, build_seal
 from tests.registry.fixtures import SiteHarness, build_strip_graph
 
@@ -13,7 +14,7 @@ SHARD_OWNERS = [LYRA] * 40 + [NORTHMOOR] * 25 + [WESTHAVEN] * 35
 OWNERS = SHARD_OWNERS + [SHARD_OWNERS[readers[-1]] for readers in GRAPH.readers[100:]]
 
 
-def build_balancer(
+def build_site_reports(
     has_runnable_jobs=True, graph=GRAPH, accepted_blocks=(), slow_site=None, awaits_space=False, **slot_counts
 ):
     ledger = LedgerHarness(OWNERS, graph)
@@ -35,7 +36,19 @@ def build_balancer(
         )
         for name, count in slot_counts.items()
     }
-    return Balancer(site.campaign, reports), list(site.scheduler.queue.ranks)
+    return site, reports
+
+
+def build_balancer(**arguments):
+    site, reports = build_site_reports(**arguments)
+    return Balancer(site.campaign, reports)
+
+
+def build_rebalancer(**arguments):
+    site, reports = build_site_reports(**arguments)
+    return Rebalancer(site.campaign, reports, site.campaign.ledger.phases[0]), list(
+        site.scheduler.queue.ranks
+    )
 
 
 def list_shards(moves, owner):
@@ -54,7 +67,7 @@ def test_first_split_is_contiguous_and_follows_the_shares():
 
 
 def test_takeover_extends_each_survivors_region_in_proportion():
-    balancer, _ = build_balancer(lyra=40, westhaven=35)
+    balancer = build_balancer(lyra=40, westhaven=35)
     moves = balancer.plan_takeover(NORTHMOOR)
     assert len(moves) == OWNERS.count(NORTHMOOR)
     assert list_shards(moves, LYRA) + list_shards(moves, WESTHAVEN) == list(range(40, 65))
@@ -68,7 +81,7 @@ def test_first_split_among_ten_sites_follows_the_shares():
 
 
 def test_takeover_is_divided_among_three_survivors():
-    balancer, _ = build_balancer(lyra=40, westhaven=35, eastgate=5)
+    balancer = build_balancer(lyra=40, westhaven=35, eastgate=5)
     moves = balancer.plan_takeover(NORTHMOOR)
     assert sorted(move.block for move in moves) == [
         index for index, site in enumerate(OWNERS) if site == NORTHMOOR
@@ -78,15 +91,15 @@ def test_takeover_is_divided_among_three_survivors():
 
 
 def test_on_demand_takes_nearby_shards_with_their_inputs_only_when_idle():
-    assert build_balancer(lyra=40, westhaven=35)[0].plan_demand(NORTHMOOR) == []
-    moves = build_balancer(has_runnable_jobs=False, lyra=40, westhaven=35)[0].plan_demand(NORTHMOOR)
+    assert build_balancer(lyra=40, westhaven=35).plan_demand(NORTHMOOR) == []
+    moves = build_balancer(has_runnable_jobs=False, lyra=40, westhaven=35).plan_demand(NORTHMOOR)
     shards = list_shards(moves, LYRA)
     assert shards == list(range(40, 40 + len(shards))) and 0 < len(shards) < 25
     assert {block for shard in shards for block in GRAPH.inputs[shard]} <= {move.block for move in moves}
 
 
 def test_site_that_awaits_space_takes_only_the_inputs_of_its_shards():
-    balancer, _ = build_balancer(has_runnable_jobs=False, awaits_space=True, lyra=40, westhaven=35)
+    balancer = build_balancer(has_runnable_jobs=False, awaits_space=True, lyra=40, westhaven=35)
     awaited_blocks = {
         block for shard in range(40) for block in GRAPH.inputs[shard] if OWNERS[block] == NORTHMOOR
     }
@@ -94,18 +107,18 @@ def test_site_that_awaits_space_takes_only_the_inputs_of_its_shards():
 
 
 def test_balanced_sites_move_nothing():
-    balancer, _ = build_balancer(lyra=40, westhaven=35, northmoor=25)
+    balancer, _ = build_rebalancer(lyra=40, westhaven=35, northmoor=25)
     assert balancer.find_recipient() is None
 
 
 def test_sites_are_compared_by_their_measured_speed():
-    assert not build_balancer(slow_site=LYRA, lyra=50, westhaven=35, northmoor=25)[0].find_recipient()
-    assert build_balancer(slow_site=LYRA, lyra=36, westhaven=35, northmoor=25)[0].find_recipient()
-    assert not build_balancer(slow_site=NORTHMOOR, lyra=40, westhaven=35, northmoor=50)[0].find_recipient()
+    assert not build_rebalancer(slow_site=LYRA, lyra=50, westhaven=35, northmoor=25)[0].find_recipient()
+    assert build_rebalancer(slow_site=LYRA, lyra=36, westhaven=35, northmoor=25)[0].find_recipient()
+    assert not build_rebalancer(slow_site=NORTHMOOR, lyra=40, westhaven=35, northmoor=50)[0].find_recipient()
 
 
 def test_slow_site_gives_up_the_unstarted_shards_with_the_shortest_border():
-    balancer, schedule = build_balancer(lyra=30, westhaven=35, northmoor=35)
+    balancer, schedule = build_rebalancer(lyra=30, westhaven=35, northmoor=35)
     started_interior = 100 + 39
     moves = balancer.plan_rebalance(
         balancer.find_recipient(), schedule, lambda block: block != started_interior and OWNERS[block] == LYRA
@@ -119,8 +132,8 @@ def test_no_move_goes_to_a_site_that_cannot_read_the_raw_images():
         3 if OWNERS[block] == LYRA and block % 2 else block % 3 for block in range(100, GRAPH.block_count)
     ]
     graph = replace(GRAPH, site_sets=site_sets, site_set_indexes=indexes)
-    survivor, _ = build_balancer(has_runnable_jobs=False, graph=graph, lyra=40, westhaven=35)
-    donor, schedule = build_balancer(graph=graph, lyra=30, westhaven=35, northmoor=35)
+    survivor = build_balancer(has_runnable_jobs=False, graph=graph, lyra=40, westhaven=35)
+    donor, schedule = build_rebalancer(graph=graph, lyra=30, westhaven=35, northmoor=35)
     for moves in (
         survivor.plan_takeover(NORTHMOOR),
         survivor.plan_demand(NORTHMOOR),
@@ -136,7 +149,7 @@ def test_nothing_moves_if_the_new_border_would_outlast_the_sites_work(backlog_by
     for now in (0, 5):
         counters = {"input_bytes": now, "backlog_bytes": backlog_bytes}
         estimator.record_report(SiteReport(LYRA, inbound_links={NORTHMOOR: counters}), now)
-    balancer, schedule = build_balancer(accepted_blocks=[199], lyra=30, westhaven=35, northmoor=35)
+    balancer, schedule = build_rebalancer(accepted_blocks=[199], lyra=30, westhaven=35, northmoor=35)
     moves = balancer.plan_rebalance(
         NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA, estimator.bytes_per_s
     )

@@ -35,7 +35,7 @@ def test_target_ends_at_a_short_border():
     job_counts[graph.readers.index((3,))] = 100_000
     site = build_site(replace(graph, job_counts=job_counts), [NORTHMOOR] * 4)
     seal_shards(site, range(3))
-    assert select_target(site.campaign, range(4), set()) == [0, 1]
+    assert select_target(site.campaign, site.campaign.ledger.phases[0].groups, set()) == [(0,), (1,)]
 
 
 def test_congested_link_skips_a_border_whose_last_reader_is_almost_done_until_it_is_idle():
@@ -76,13 +76,15 @@ def test_shard_is_cheaper_at_the_site_that_holds_its_accepted_input():
     graph = build_strip_graph(2)
     ledger = LedgerHarness([NORTHMOOR] * graph.block_count, graph)
     ledger.accept_blocks(NORTHMOOR, build_seal(graph.readers.index((0, 1))))  # Lyra holds it.
-    borders = BorderModel(ledger.campaign, PEERS, ledger.campaign.list_unaccepted_blocks(NORTHMOOR))
+    borders = BorderModel(
+        ledger.campaign, ledger.campaign.phases[0], PEERS, ledger.campaign.list_unaccepted_blocks(NORTHMOOR)
+    )
     assert [borders.compute_cost({site: np.arange(2)}) for site in PEERS] == [0, 100]
 
 
 def test_new_border_runs_at_the_site_with_less_frontier_to_send():
     graph = build_strip_graph(2)
     ledger, border = LedgerHarness([LYRA] * graph.block_count, graph), graph.readers.index((0, 1))
-    borders = BorderModel(ledger.campaign, SITES, range(graph.block_count))
+    borders = BorderModel(ledger.campaign, ledger.campaign.phases[0], SITES, range(graph.block_count))
     moves = {LYRA: np.array([0]), NORTHMOOR: np.array([1])}
     assert borders.assign_image_blocks(moves, [border]) == {border: NORTHMOOR}

@@ -1,4 +1,4 @@
-"""`skyledger pause`, `resume`, `cancel`, `campaign raise-limit` and `audit`."""
+"""`skyledger pause`, `resume`, `cancel`, `campaign raise-limit|approve` and `audit`."""
 
 import datetime
 from functools import partial
@@ -21,7 +21,7 @@ from skyledger.cli.common import (
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.audit_log import AuditEntry, build_audit_log
-from skyledger.protocol.control import Cancel, Pause, RaiseExclusionLimit, Resume
+from skyledger.protocol.control import ApproveStage, Cancel, Pause, RaiseExclusionLimit, Resume
 from skyledger.protocol.operator import CLOSED_STATES, Status
 from skyledger.system.errors import InputError
 
@@ -92,6 +92,27 @@ def raise_exclusion_limit(
         return await client.get_status(name)
 
     _print_state(run_as_operator(cluster_path, site, commit_limit), as_json=as_json)
+
+
+def approve_stage(
+    stage: Annotated[str, typer.Option(help="A stage with needs_approval, whose jobs are all accepted.")],
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """Let later stages read a stage's results. An approval cannot be withdrawn."""
+
+    async def commit_approval(client: OperatorClient) -> Status:
+        name = await client.resolve_campaign(campaign)
+        status = await client.get_status(name)
+        if stage in status.stages and status.stages[stage].approval == "approved":
+            return status
+        await client.commit_action(name, ApproveStage(stage), reason)
+        return await client.get_status(name)
+
+    _print_state(run_as_operator(cluster_path, site, commit_approval), as_json=as_json)
 
 
 def show_audit_log(

@@ -32,6 +32,8 @@ COMMANDS = {
     "trace": "trace:show_trace",
     "campaign list": "campaigns:list_campaigns",
     "campaign prune": "campaigns:prune_campaign",
+    "campaign approve": "control:approve_stage",
+    "campaign usage": "usage:show_usage",
     "campaign raise-limit": "control:raise_exclusion_limit",
     "jobs failed": "jobs:show_failures",
     "jobs logs": "jobs:show_logs",

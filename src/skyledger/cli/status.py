@@ -110,7 +110,7 @@ async def _get_explained_status(client: OperatorClient, campaign: str | None) ->
     return status
 
 
-def _create_table(first_header: str, *headers: str) -> Table:
+def create_table(first_header: str, *headers: str) -> Table:
     columns = (Column(header, justify="right") for header in headers)
     return Table(Column(first_header, no_wrap=True), *columns, box=None, pad_edge=False)
 
@@ -126,14 +126,19 @@ def _print_status(status: Status) -> None:
         f"provisionally done {_format_percentage(status.done_job_count, status.total_job_count)}"
     )
     if status.remaining_s is not None:
-        hours, minutes = divmod(math.ceil(status.remaining_s / 60), 60)
         jobs = " and ".join(f"{count:,} {stage}" for stage, count in status.remaining_job_counts.items())
-        print(f"remaining: {jobs} jobs, about {hours:,} h {minutes} min")
+        if len(status.stages) > 2:  # The table of stages has the counts.
+            jobs = f"{sum(status.remaining_job_counts.values()):,}"
+        print(f"remaining: {jobs} jobs, about {_format_minutes(status.remaining_s)}")
+    elif estimate := status.phase_estimate:
+        print(f"phase {estimate.phase} ends in about {_format_minutes(estimate.remaining_s)}")
     print(f"excluded {status.excluded_job_count:,} of the {status.done_job_count:,} done jobs")
     if status.reused_job_count:
         print(f"reused {status.reused_job_count:,} of the {status.accepted_job_count:,} accepted jobs")
     print(f"catalog: {format_catalog_rows(status.catalog_row_count, status.dropped_row_count)}")
-    table = _create_table("site", "state", "owned", "accepted", "done", "refused", "failed", "slots")
+    if len(status.stages) > 2:
+        _print_stages(status)
+    table = create_table("site", "state", "owned", "accepted", "done", "refused", "failed", "slots")
     for name, site in status.sites.items():
         counts = (
             site.owned_job_count,
@@ -163,6 +168,19 @@ def _print_status(status: Status) -> None:
     print(f"next step: {describe_next_step(status)}")
 
 
+def _print_stages(status: Status) -> None:
+    table = create_table("stage", "phase", "jobs", "accepted", "done", "excluded", "approval")
+    for name, stage in status.stages.items():
+        counts = stage.job_count, stage.accepted_job_count, stage.done_job_count, stage.excluded_job_count
+        table.add_row(name, str(stage.phase), *(f"{count:,}" for count in counts), stage.approval or "-")
+    console.print(table)
+
+
+def _format_minutes(seconds: float) -> str:
+    hours, minutes = divmod(math.ceil(seconds / 60), 60)
+    return f"{hours:,} h {minutes} min"
+
+
 def _format_percentage(count: int, total_count: int) -> str:
     """Round down, so that 100% means every job."""
     return f"{1000 * count // max(total_count, 1) / 10}%"
@@ -180,7 +198,7 @@ def _print_transfers(
     links: dict[str, dict[str, int]], caps: dict[str, dict[str, float]], stragglers: list[Transfer]
 ) -> None:
     kinds = ("backlog", "input", "frontier", "manifest", "published", "repeated")
-    table = _create_table("link", *kinds)
+    table = create_table("link", *kinds)
     for link, counters in sorted(links.items()):
         table.add_row(link, *(format_bytes(counters[f"{kind}_bytes"]) for kind in kinds))
     console.print(table)

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from skyledger.ledger.approval import find_approval_refusal
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.state import Ledger
 from skyledger.plan.graph import BlockGraph
@@ -43,6 +44,8 @@ def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | Non
     match record.action:
         case control.ExcludeJobs() | control.RaiseExclusionLimit() if not record.reason.strip():
             return "reason is empty; an exclusion needs one"
+        case control.ApproveStage(stage_name):
+            return find_approval_refusal(campaign, stage_name)
         case control.ExcludeJobs(job_sets):
             return find_invalid_jobs(campaign.graph, job_sets) or _find_survey_job(campaign.graph, job_sets)
         case control.RetryJobs(job_sets):

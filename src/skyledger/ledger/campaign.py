@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pyroaring import BitMap
 
 from skyledger.ledger.results import ResultTotals
+from skyledger.plan.phases import Phase, list_phases
 from skyledger.protocol import control
 from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.files import FileRef
@@ -19,6 +20,7 @@ from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema,
 from skyledger.protocol.sites import SiteReport
 from skyledger.protocol.storage import BlockKey
 from skyledger.protocol.work import hash_pipeline
+from skyledger.specs.stages import Dimension
 
 
 @dataclass(slots=True)
@@ -52,12 +54,18 @@ class Campaign:
         self.spec = spec
         self.name = spec.name
         self.graph = spec.graph
+        self.phases = list_phases(spec.graph)
+        self.survey_blocks = BitMap(
+            spec.graph.stage_blocks[stage.name].start
+            for stage in spec.graph.stages
+            if stage.dimension is Dimension.SURVEY
+        )
         self.header = CampaignHeader()
         self.records: dict[int, BlockRecord] = {}
         self.history: list[OwnershipEvent] = []
         self.actions: list[AuditRecord] = []
         self.max_excluded_fraction = spec.policy.max_excluded_fraction
-        self._unapproved_stages: set[str] = set()
+        self.unapproved_stages = [stage.name for stage in spec.graph.stages if stage.needs_approval]
         self.is_paused = False
         self.awaits_supersession = False
         self.is_cancelled = False
@@ -86,7 +94,7 @@ class Campaign:
         self._action_sequences: list[int] = []
         self._unreadable_blocks: dict[str, BitMap] = {}
         self._excluded_blocks = BitMap()  # The blocks whose jobs are all in `exclusions`.
-        self._shards: defaultdict[str, BitMap] = defaultdict(BitMap)
+        self._owned_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)
 
     @property
     def closed_state(self) -> CampaignState | None:
@@ -130,13 +138,13 @@ class Campaign:
 
     def awaits_approval(self, stage_name: str) -> bool:
         """Return whether no job may read the stage's results until an operator approves them."""
-        return stage_name in self._unapproved_stages
+        return stage_name in self.unapproved_stages
 
     def is_revoked(self, file: FileRef) -> bool:
         return file.epoch < self.records[file.block].epoch
 
     def list_unaccepted_readers(self, block: int) -> list[int]:
-        """Return the blocks that have yet to read `block`."""
+        """Return the blocks that have yet to read `block` over a local edge."""
         if self.superseded_by:
             return []
         return [reader for reader in self.graph.readers[block] if self.records[reader].seal is None]
@@ -145,8 +153,17 @@ class Campaign:
         release = self.header.release
         return [self.spec.plan, *(release.documents.values() if release else ())]
 
-    def list_shards(self, site: str) -> list[int]:
-        return list(self._shards[site])
+    def list_shards(self, site: str, phase: Phase | None = None) -> list[int]:
+        """Return the site's region in `phase`, or that of the catalog's stage if the phase has no groups."""
+        if phase and phase.groups:
+            return phase.list_shards(self._owned_blocks[site])
+        return list(self._owned_blocks[site] & BitMap(range(self.graph.shard_count)))
+
+    def get_phase(self, block: int) -> Phase:
+        return self.phases[self.graph.get_phase(block)]
+
+    def count_unaccepted_jobs(self, stage_name: str) -> int:
+        return sum(totals.count_unaccepted_jobs(stage_name) for totals in self.totals.values())
 
     def list_unaccepted_blocks(self, site: str) -> list[int]:
         return list(self.unaccepted_blocks[site])
@@ -187,7 +204,7 @@ class Campaign:
         if (previous := self.records.get(record.block)) is not None:
             self._add_to_totals(previous, -1)
             self.unaccepted_blocks[previous.owner].discard(record.block)
-            self._shards[previous.owner].discard(record.block)
+            self._owned_blocks[previous.owner].discard(record.block)
             del self._block_sequences[record.block]
             self.accepted_blocks.discard(record.block)
             for site in previous.holders:
@@ -201,8 +218,7 @@ class Campaign:
             self.accepted_blocks.add(record.block)
         for site in record.holders:
             self.held_blocks[site].add(record.block)
-        if self.graph.is_shard(record.block):
-            self._shards[record.owner].add(record.block)
+        self._owned_blocks[record.owner].add(record.block)
         for key in record.seal.reused_blocks if record.seal else ():
             self.reusing_blocks[key].add(record.block)
         self.records[record.block] = record
@@ -235,7 +251,7 @@ class Campaign:
             case control.RaiseExclusionLimit(fraction):
                 self.max_excluded_fraction = fraction
             case control.ApproveStage(stage_name):
-                self._unapproved_stages.discard(stage_name)
+                self.unapproved_stages = [name for name in self.unapproved_stages if name != stage_name]
             case control.UpdatePipeline(pipeline):
                 self.pipeline, self.pipeline_digest = pipeline, hash_pipeline(self.spec.plan, pipeline)
                 self.pipeline_digests.add(self.pipeline_digest)

@@ -63,11 +63,15 @@ def has_final_schema(campaign: Campaign, item: CheckpointBlock) -> bool:
 
 
 def is_closed_upstream(campaign: Campaign, checkpoint: CheckpointBlocks, block: int) -> bool:
-    """R5: every input manifest that the block names is accepted, already or in this checkpoint."""
-    manifests = []
-    for source in campaign.graph.inputs[block]:
-        seal = checkpoint[source].seal if source in checkpoint else campaign.records[source].seal
-        if seal is None:
+    """R5: every input manifest that the block names is accepted, already or in this checkpoint.
+
+    R23.1: an input from an earlier phase must be accepted already, and approved if its stage needs that.
+    """
+    graph, manifests = campaign.graph, []
+    for source in graph.all_inputs[block]:
+        is_local = graph.get_phase(source) == graph.get_phase(block)
+        seal = checkpoint[source].seal if is_local and source in checkpoint else campaign.records[source].seal
+        if seal is None or (not is_local and campaign.awaits_approval(graph.get_stage_name(source))):
             return False
         manifests.append(seal.manifest)
     return hash_manifests(manifests) == checkpoint[block].seal.inputs_digest
@@ -98,6 +102,7 @@ def close_downstream(campaign: Campaign, previous_owner: str, moves: Sequence[Mo
     """R7: return the new owner of every block whose epoch rises, including indirect readers.
 
     Only the previous owner can have read an unaccepted block (R4), so other sites' readers are unaffected.
+    No job has read it across a barrier (R23.2).
     """
     owners = {move.block: move.owner for move in moves}
     unvisited = list(owners)
@@ -117,4 +122,4 @@ def list_unaccepted_work(campaign: Campaign) -> list[str]:
         f"{totals.unaccepted_job_count} of {site}'s {totals.job_count} jobs are not accepted"
         for site, totals in sorted(campaign.totals.items())
         if totals.unaccepted_job_count
-    ]
+    ] + [f"stage {name!r} is not approved" for name in campaign.unapproved_stages]

@@ -1,8 +1,11 @@
 """The global view (R9): ledger facts, with the sites' own reports beside them as provisional."""
 
+from collections import Counter
 from collections.abc import Iterator, Mapping
+from typing import Annotated
 
 from skyledger.ledger import outages, replicas
+from skyledger.ledger.approval import list_approval_problems
 from skyledger.ledger.campaign import Campaign, SiteTotals
 from skyledger.ledger.exclusion_limits import find_excess_failures, find_release_problems
 from skyledger.ledger.results import ResultTotals
@@ -10,10 +13,18 @@ from skyledger.ledger.state import Ledger
 from skyledger.ledger.succession import find_source_refusal
 from skyledger.protocol.files import Message
 from skyledger.protocol.ledger import CampaignHeader
-from skyledger.protocol.operator import CampaignListing, CampaignState, SiteStatus, SlotUsage, Status
+from skyledger.protocol.operator import (
+    CampaignListing,
+    CampaignState,
+    SiteStatus,
+    SlotUsage,
+    StageStatus,
+    Status,
+)
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.sites import AgedReport
+from skyledger.specs.stored import AddedIn
 
 STALE_AFTER_S = 2.0  # An older report is displayed as stale.
 _JOB_PROBLEM_KINDS = (ProblemKind.FAILED_JOBS, ProblemKind.UNRUNNABLE_JOBS, ProblemKind.ENVIRONMENTS)
@@ -26,6 +37,7 @@ class LedgerSummary(Message, frozen=True):
     release: str | None
     owned_job_counts: dict[str, int]
     accepted_job_counts: dict[str, int]
+    stages: Annotated[dict[str, StageStatus], AddedIn(5)] = {}
 
 
 def build_status(
@@ -47,6 +59,8 @@ def build_status(
     for name in ledger.site_modes.drained:
         blockers = tuple(outages.describe_drain_blockers(ledger, name, reports, sites))
         sites[name].drain, sites[name].drain_blockers = "draining" if blockers else "drained", blockers
+    stages = _describe_stages(campaign, done_counts) if campaign else {}
+    is_abandoned = campaign is not None and campaign.is_abandoned
     status = Status(
         time=time,
         observer=observer,
@@ -64,7 +78,10 @@ def build_status(
         excluded_job_count=campaign.count_excluded_jobs(site_reports) if campaign else 0,
         reused_job_count=results.reused_job_count,
         dropped_row_count=results.dropped_row_count,
-        remaining_job_counts=_count_remaining_jobs(campaign, done_counts) if campaign else {},
+        remaining_job_counts={
+            name: 0 if is_abandoned else item.job_count - item.done_job_count for name, item in stages.items()
+        },
+        stages=stages,
         underreplicated_block_count=sum(
             len(
                 replicas.find_underreplicated_blocks(
@@ -107,13 +124,14 @@ def describe_campaign(
 def summarize_status(status: Status) -> LedgerSummary:
     owned_job_counts = {name: site.owned_job_count for name, site in status.sites.items()}
     accepted_job_counts = {name: site.accepted_job_count for name, site in status.sites.items()}
-    return LedgerSummary(status.state, status.release, owned_job_counts, accepted_job_counts)
+    return LedgerSummary(status.state, status.release, owned_job_counts, accepted_job_counts, status.stages)
 
 
 def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mapping[str, int]) -> None:
     """Mark `status` as served without a ledger quorum, and give it an earlier view's global counts."""
     status.stale = True
     status.state, status.release = summary.state, summary.release
+    status.stages = summary.stages or status.stages
     status.accepted_job_count = sum(summary.accepted_job_counts.values())
     status.done_job_count = sum(done_job_counts.values())
     for name, site in status.sites.items():
@@ -122,17 +140,32 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
         site.done_job_count = done_job_counts[name]
 
 
-def _count_remaining_jobs(campaign: Campaign, done_counts: Mapping[str, Mapping[int, int]]) -> dict[str, int]:
-    """`done_counts` is by site and block."""
-    counts = dict.fromkeys(campaign.graph.stage_blocks, 0)
-    if campaign.is_abandoned:
-        return counts
-    for site, blocks in done_counts.items():
-        for stage in counts:
-            counts[stage] += campaign.totals[site].count_unaccepted_jobs(stage)
+def _describe_stages(
+    campaign: Campaign, done_counts: Mapping[str, Mapping[int, int]]
+) -> dict[str, StageStatus]:
+    """`done_counts` is by site and unaccepted block."""
+    graph, unaccepted_counts, stages = campaign.graph, Counter[str](), {}
+    for blocks in done_counts.values():
         for block, done_count in blocks.items():
-            counts[campaign.graph.get_stage_name(block)] -= done_count
-    return counts
+            unaccepted_counts[graph.get_stage_name(block)] += done_count
+    for stage in graph.stages:
+        name, job_count = stage.name, graph.stage_job_counts[stage.name]
+        accepted_count = job_count - campaign.count_unaccepted_jobs(name)
+        stages[name] = StageStatus(
+            dimension=stage.dimension,
+            phase=stage.phase,
+            sources=stage.sources,
+            job_count=job_count,
+            done_job_count=accepted_count + unaccepted_counts[name],
+            accepted_job_count=accepted_count,
+            excluded_job_count=sum(totals.excluded_job_counts[name] for totals in campaign.totals.values()),
+            approval="required"
+            if campaign.awaits_approval(name)
+            else "approved"
+            if stage.needs_approval
+            else None,
+        )
+    return stages
 
 
 def _find_problems(
@@ -170,7 +203,7 @@ def _list_release_problems(campaign: Campaign, reports: Mapping[str, AgedReport]
     ]
     conflicts = [item for item in problems if item.kind == ProblemKind.EXTERNAL_INPUT]
     mixtures = [item for item in problems if item.kind == ProblemKind.ENVIRONMENTS and item.is_blocking]
-    return [*conflicts[:1], *mixtures, *find_release_problems(campaign)]
+    return [*conflicts[:1], *mixtures, *find_release_problems(campaign), *list_approval_problems(campaign)]
 
 
 def _count_accepted_jobs(campaign: Campaign, site: str) -> int:
@@ -240,4 +273,5 @@ def _classify_campaign(
     )
     is_blocked = any(problem.is_blocking for aged in unfinished for problem in aged.report.problems)
     is_blocked |= bool(find_excess_failures(campaign, (aged.report for aged in reports.values())))
+    is_blocked |= bool(list_approval_problems(campaign))
     return "blocked" if is_quiescent and is_blocked else "running"

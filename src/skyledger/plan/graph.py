@@ -1,7 +1,6 @@
 """The block graph: all that the ledger and the schedulers know about a plan."""
 
 import itertools
-from array import array
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Annotated
@@ -144,12 +143,6 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     @cached_property
     def _shard_exposures(self) -> list[list[int]]:
         return _transpose_edges(self.exposure_overlaps, self.shard_count)
-
-    @cached_property
-    def reader_arrays(self) -> "tuple[array[int], array[int]]":
-        """The concatenated shards of all image blocks, and the index at which each block's begin."""
-        offsets = itertools.accumulate(map(len, self.image_shards[self.shard_count : -1]), initial=0)
-        return array("q", itertools.chain.from_iterable(self.image_shards)), array("q", offsets)
 
     @cached_property
     def patch_job_count(self) -> int:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.plan.graph import BlockGraph
+from skyledger.specs.stages import Dimension
 
 DIRECTION_COUNT = 48
 CUTS_PER_SITE = 6
@@ -41,7 +42,23 @@ def assign_blocks(graph: BlockGraph, shares: Mapping[str, float]) -> list[str]:
     owners += assign_image_blocks(graph, owners, positive_shares)
     if graph.site_sets:
         _balance_image_blocks(graph, owners, positive_shares)
-    return owners
+    return assign_further_stages(graph, owners, positive_shares)
+
+
+def assign_further_stages(graph: BlockGraph, owners: Sequence[str], shares: Mapping[str, float]) -> list[str]:
+    """Extend the `owners` of the shards and the image blocks to all blocks.
+
+    A site has the same region in every phase, so a stage that repeats another finds its packs there.
+    """
+
+    def choose_owner(block: int) -> str:
+        if graph.get_dimension(block) is Dimension.DETECTOR:
+            return owners[graph.get_image_block(block)]
+        shards = graph.get_shards(block)
+        # The largest site has most of a survey job's inputs, and is the likeliest to have a large worker.
+        return owners[shards[0]] if shards else max(shares, key=shares.__getitem__)
+
+    return [*owners, *map(choose_owner, range(len(owners), graph.block_count))]
 
 
 def assign_image_blocks(
@@ -50,8 +67,8 @@ def assign_image_blocks(
     """Give each image block to a reader's owner if one can run it, loading all links evenly."""
     link_loads: Counter[tuple[str, str]] = Counter()
     owners = []
-    for block in range(graph.shard_count, graph.block_count):
-        sites = sorted({shard_owners[reader] for reader in graph.readers[block]})
+    for block in graph.image_blocks:
+        sites = sorted({shard_owners[reader] for reader in graph.image_shards[block]})
         can_run = partial(graph.can_run, block)
         sources = list(filter(can_run, sites)) or filter(can_run, shares)
         _, owner = min((max(link_loads[source, target] for target in sites), source) for source in sources)
@@ -62,13 +79,14 @@ def assign_image_blocks(
 
 def _balance_image_blocks(graph: BlockGraph, owners: list[str], shares: Mapping[str, float]) -> None:
     """Move image blocks from sites that `readable_at` overloaded, first those that already cross a link."""
-    scale = sum(shares.values()) / sum(graph.job_counts)
+    job_counts = graph.job_counts[: len(owners)]
+    scale = sum(shares.values()) / sum(job_counts)
     loads = dict.fromkeys(shares, 0.0)  # 1 is a site's exact share.
-    for owner, job_count in zip(owners, graph.job_counts, strict=True):
+    for owner, job_count in zip(owners, job_counts, strict=True):
         loads[owner] += job_count * scale / shares[owner]
     blocks = sorted(
-        range(graph.shard_count, graph.block_count),
-        key=lambda block: any(owners[reader] == owners[block] for reader in graph.readers[block]),
+        graph.image_blocks,
+        key=lambda block: any(owners[reader] == owners[block] for reader in graph.image_shards[block]),
     )
     # Further passes let a site that has passed blocks on take blocks that the third site cannot run.
     for block in blocks * BALANCING_PASSES:
@@ -95,7 +113,7 @@ class _Bisector:
     def __init__(self, graph: BlockGraph) -> None:
         self._costs = np.array(graph.job_counts[: graph.shard_count], dtype=np.float64)
         borders: Counter[tuple[int, int]] = Counter()
-        for readers, job_count in zip(graph.readers, graph.job_counts, strict=True):
+        for readers, job_count in zip(graph.image_shards, graph.job_counts, strict=False):
             for reader in readers:
                 self._costs[reader] += job_count / len(readers)
             # Any cut through the readers also crosses a chain of them, whose size is not quadratic.
@@ -108,7 +126,7 @@ class _Bisector:
         self._site_sets = graph.site_sets
         self._costs_by_site_set = np.zeros((len(graph.site_sets), graph.shard_count))
         for block, index in enumerate(graph.site_set_indexes, graph.shard_count):
-            readers = graph.readers[block]
+            readers = graph.image_shards[block]
             self._costs_by_site_set[index, readers] += graph.job_counts[block] / len(readers)
 
     def split_region(self, shards: Indexes, shares: Mapping[str, float]) -> Iterator[dict[str, Indexes]]:

@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,6 +51,16 @@ def order_by_affinity(
         return []
     scores = _measure_distances(graph, shards, near) - _measure_distances(graph, shards, far)
     return [shards[index] for index in np.argsort(scores, kind="stable")]
+
+
+def order_blocks_by_affinity(
+    graph: BlockGraph, blocks: Iterable[int], near: Sequence[int], far: Sequence[int] = ()
+) -> list[int]:
+    """Like `order_by_affinity`. A block ranks with the last of its shards, so any prefix is compact."""
+    positions = {block: graph.get_shards(block) for block in blocks}
+    shards = order_by_affinity(graph, sorted(set().union(*positions.values())), near, far)
+    ranks = {shard: rank for rank, shard in enumerate(shards)}
+    return sorted(positions, key=lambda block: max(map(ranks.__getitem__, positions[block]), default=0))
 
 
 def list_compact_orders(graph: BlockGraph, shards: Sequence[int]) -> list[NDArray[np.intp]]:

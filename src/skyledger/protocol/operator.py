@@ -16,6 +16,7 @@ from skyledger.protocol.row_accounts import RowAccount
 from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import Origin
+from skyledger.specs.stages import Dimension
 
 # "blocked": nothing more can run, and `Status.problems` prevent the release.
 CampaignState = Literal[
@@ -105,6 +106,22 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     started_stages: tuple[str, ...] = ()  # Its current leader has leased a job of each.
 
 
+class StageStatus(Message, frozen=True, array_like=False):
+    dimension: Dimension
+    phase: int
+    sources: tuple[str, ...]
+    job_count: int
+    done_job_count: int
+    accepted_job_count: int
+    excluded_job_count: int  # Among the accepted jobs.
+    approval: Literal["required", "approved"] | None = None  # None without `needs_approval`.
+
+
+class PhaseEstimate(msgspec.Struct):
+    phase: int
+    remaining_s: float  # Until every job of this and the earlier phases is done.
+
+
 class Status(msgspec.Struct, kw_only=True):
     """The global view (R9). `status --json` prints it unchanged."""
 
@@ -127,6 +144,8 @@ class Status(msgspec.Struct, kw_only=True):
     dropped_row_count: int | None = 0
     remaining_job_counts: dict[str, int] = {}  # The jobs that are not done, by stage.
     remaining_s: float | None = None  # The estimated time until the campaign is complete.
+    phase_estimate: PhaseEstimate | None = None  # Replaces `remaining_s` until the later stages are timed.
+    stages: dict[str, StageStatus] = {}  # Each follows its sources.
     underreplicated_block_count: int = 0  # Accepted blocks of any campaign that are short of copies.
     ledger_write_count: int
     refused_checkpoint_count: int

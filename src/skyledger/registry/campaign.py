@@ -202,12 +202,6 @@ class SiteCampaign:
         owners = {self.ledger.records[reader].owner for reader in self.ledger.list_unaccepted_readers(block)}
         return sorted(owners - {self.site})
 
-    def awaits_checkpoint(self, block: int) -> bool:
-        """Return whether `block` will be sealed or accepted without any further job."""
-        if (state := self.get_block_state(block)) is not BlockState.SEALED:
-            return state is BlockState.DONE
-        return self.graph.is_shard(block) or bool(self.list_reader_sites(block))
-
     def find_sealed_schema(self) -> CatalogSchema | None:
         """Return the provisional schema of a sealed block, on which all its leaves therefore agree."""
         schemas = self.state.schemas

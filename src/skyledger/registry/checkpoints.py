@@ -1,25 +1,28 @@
 """Which sealed blocks to copy to which site, and which are ready for a checkpoint (R5, R6).
 
-Manifests and published outputs must cross a link in any case, so they go at once. INPUT packs that only
-this site reads go only if they lie on the frontier of a *target* set of patch blocks. While the links keep
-up, that is all the sealed ones. Otherwise it is chosen for a short frontier, and may include unfinished ones.
+Manifests and published outputs must cross a link in any case, so they go at once. A block without a local
+edge needs nothing else. INPUT packs that only this site reads go only if they lie on the frontier of a
+*target* set of groups. While the links keep up, that is all the sealed ones. Otherwise it is chosen for a
+short frontier, and may include unfinished ones.
 One missing receipt can block the whole target, so an overdue offer is *hedged*: a third site gets it too.
-A block that is *stuck* even then leaves the target, with the patch blocks that read it.
+A block that is *stuck* even then leaves the target, with the groups that read it.
 """
 
 import itertools
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from skyledger.ledger.rules import select_acceptable_blocks
+from skyledger.plan.phases import BlockGroup
 from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import CheckpointBlock, Receipt
 from skyledger.protocol.sites import Offer
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.frontier import (
     find_frontier,
+    list_sealed_groups,
     select_closed_receipts,
-    select_shard_prefix,
+    select_group_prefix,
     select_target,
 )
 from skyledger.registry.outbound import IDLE_TIMEOUT_S, MIN_OVERDUE_AGE_S, WINDOW_S, Handoff, OutboundLink
@@ -141,18 +144,18 @@ class CheckpointPlanner:
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
 
     def _limit_receipts(self) -> Mapping[int, Receipt]:
-        """Of a large backlog, return the target's blocks, and image blocks that are acceptable alone."""
+        """Of a large backlog, return the target's blocks, and the others that are acceptable alone."""
         receipts, graph = self._receipts, self.campaign.graph
         if len(receipts) <= MAX_TARGET_BLOCKS:
             return receipts
-        images = (
+        independent = (
             block
             for block, item in receipts.items()
-            if not graph.is_shard(block)
+            if not graph.inputs[block]
             and (item.has_inputs or not self.campaign.ledger.list_unaccepted_readers(block))
         )
-        inputs = (block for shard in self._target for block in graph.inputs[shard])
-        blocks = itertools.chain(self._target, inputs, itertools.islice(images, MAX_TARGET_BLOCKS))
+        inputs = (source for block in self._target for source in graph.inputs[block])
+        blocks = itertools.chain(self._target, inputs, itertools.islice(independent, MAX_TARGET_BLOCKS))
         return {block: receipts[block] for block in blocks if block in receipts}
 
     def _mark_dirty(self, blocks: Iterable[int]) -> None:
@@ -179,7 +182,7 @@ class CheckpointPlanner:
                     if ledger.spec.required_site_count == 1:  # R25.5
                         self._receipts[block] = Receipt(seal, self.campaign.site, has_inputs=True)
                     self._required_bytes += Offer(seal, with_inputs=False).size
-                    self._border_bytes += seal.input_bytes * (len(ledger.graph.readers[block]) > 1)
+                    self._border_bytes += seal.input_bytes * ledger.get_phase(block).is_border(block)
             self._mark_dirty((*ledger.graph.inputs[block], block))
 
     def _review_handoffs(self, now: float) -> None:
@@ -216,14 +219,14 @@ class CheckpointPlanner:
             for block in (self._frontier & self._dirty_blocks.keys()) - self._stuck_blocks
         )
         if age_s >= campaign.policy.checkpoint_interval_s and (is_congested or is_late or not target):
-            shards = self._list_sealed_shards()
+            groups = self._list_sealed_groups()
             if is_congested:
                 # Above the limit, the site starts no further shard.
-                shards = self._select_short_frontier(
-                    shards, {} if campaign.exceeds_unaccepted_limit() else ranks
+                groups = self._select_short_frontier(
+                    groups, {} if campaign.exceeds_unaccepted_limit() else ranks
                 )
-            shards = select_shard_prefix(campaign, shards, MAX_TARGET_BLOCKS)
-            if target := {block: seals.get(block) for block in shards}:
+            blocks = select_group_prefix(campaign, groups, MAX_TARGET_BLOCKS)
+            if target := {block: seals.get(block) for block in blocks}:
                 self._selected_at = now
         if not target or target.keys() != self._target.keys() or campaign.ledger.awaits_supersession:
             frontier = self._find_frontier(target)
@@ -232,15 +235,15 @@ class CheckpointPlanner:
             self._frontier = frontier
         self._target = target
 
-    def _list_sealed_shards(self) -> list[int]:
+    def _list_sealed_groups(self) -> list[BlockGroup]:
         """Omit those that wait for a stuck block, unless all do."""
         graph, stuck_blocks = self.campaign.graph, self._stuck_blocks & self._seals.keys()
-        shards = list(filter(graph.is_shard, self._seals))
-        waiting_shards = stuck_blocks.union(*map(graph.readers.__getitem__, stuck_blocks))
-        return [shard for shard in shards if shard not in waiting_shards] or shards
+        groups = list_sealed_groups(self.campaign, self._seals)
+        waiting_blocks = stuck_blocks.union(*map(graph.readers.__getitem__, stuck_blocks))
+        return list(filter(waiting_blocks.isdisjoint, groups)) or groups
 
     def _find_frontier(self, target: Collection[int]) -> set[int]:
-        """Return the image blocks whose INPUT packs must be copied before `target` can be accepted."""
+        """Return the blocks whose INPUT packs must be copied before `target` can be accepted."""
         campaign, seals = self.campaign, self._seals
         if campaign.ledger.awaits_supersession:  # The unfinished readers will never run.
             readers = campaign.ledger.list_unaccepted_readers
@@ -250,30 +253,39 @@ class CheckpointPlanner:
             return set(filter(campaign.count_sealed_jobs, seals))
         return find_frontier(campaign, target)
 
-    def _select_short_frontier(self, sealed_shards: list[int], ranks: Mapping[int, int]) -> list[int]:
-        campaign = self.campaign
-        blocks = filter(campaign.ledger.unaccepted_blocks[campaign.site].__contains__, ranks)
-        unsealed = itertools.filterfalse(self._seals.__contains__, blocks)
-        shards = itertools.chain(
-            sorted(sealed_shards, key=lambda shard: ranks.get(shard, len(ranks))),
-            filter(campaign.is_assigned, filter(campaign.graph.is_shard, unsealed)),
+    def _select_short_frontier(self, sealed: list[BlockGroup], ranks: Mapping[int, int]) -> list[BlockGroup]:
+        campaign, ledger = self.campaign, self.campaign.ledger
+
+        def iterate_unsealed_groups() -> Iterator[BlockGroup]:
+            listed = set(itertools.chain.from_iterable(sealed))
+            for block in filter(ledger.unaccepted_blocks[campaign.site].__contains__, ranks):
+                if (group := ledger.get_phase(block).get_group(block)) and listed.isdisjoint(group):
+                    listed.update(group)
+                    if part := tuple(filter(campaign.is_assigned, group)):
+                        yield part
+
+        groups = itertools.chain(
+            sorted(sealed, key=lambda group: ranks.get(group[0], len(ranks))), iterate_unsealed_groups()
         )
         offered_blocks = {offer.seal.manifest.block for offer in self._handoffs if offer.with_inputs}
         offered_blocks.update(block for block, receipt in self._receipts.items() if receipt.has_inputs)
-        return select_target(campaign, shards, offered_blocks)
+        return select_target(campaign, groups, offered_blocks)
 
     def _list_offers(self, block: int, sites: Sequence[str]) -> list[tuple[Offer, list[str]]]:
-        """Return the offers that `block` requires, each with its receivers unless it is for the frontier."""
+        """Return the offers that `block` requires, each with its preferred receivers, if it has any."""
         seal = self._seals[block]
         if reader_sites := [site for site in self.campaign.list_reader_sites(block) if site in sites]:
             return [(Offer(seal, True), reader_sites)]
         # A reused block has no sealed jobs. Its outputs have crossed a link before, so any copy is extra.
-        is_border = len(self.campaign.graph.readers[block]) > 1 and self.campaign.count_sealed_jobs(block)
+        ledger = self.campaign.ledger
+        is_border = ledger.get_phase(block).is_border(block) and self.campaign.count_sealed_jobs(block)
         if is_border and self._border_bytes < NEGLIGIBLE_BORDER_RATIO * self._required_bytes:
             return [(Offer(seal, True), list(sites))]  # No shard then waits for a neighbour's transfer.
         offers: list[tuple[Offer, list[str]]] = []
-        if all(reader in self._seals for reader in self.campaign.ledger.list_unaccepted_readers(block)):
-            offers.append((Offer(seal, False), []))
+        if all(reader in self._seals for reader in ledger.list_unaccepted_readers(block)):
+            # A site that reads the block across a barrier needs these files too, and would fetch them later.
+            owners = {ledger.records[reader].owner for reader in ledger.graph.barrier_readers[block]}
+            offers.append((Offer(seal, False), list(filter(owners.__contains__, sites))))
         if block in self._frontier:
             offers.append((Offer(seal, True), []))
         return offers

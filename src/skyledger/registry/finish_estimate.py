@@ -6,7 +6,7 @@ That model holds only while slots limit the campaign, so there is no estimate wh
 import statistics
 from collections.abc import Mapping
 
-from skyledger.protocol.operator import Status
+from skyledger.protocol.operator import PhaseEstimate, Status
 from skyledger.protocol.sites import Capacity
 from skyledger.registry.link_backlogs import LinkBacklogs
 
@@ -35,7 +35,10 @@ class FinishEstimator:
         self._backlogs = LinkBacklogs()
 
     def update_estimate(self, status: Status, capacities: Mapping[str, Capacity], now: float) -> float | None:
-        """Return the remaining seconds; None if slots are not the limit, or a stage's duration is unknown."""
+        """Return the remaining seconds; None if slots are not the limit, or a stage's duration is unknown.
+
+        If only stages of later phases are untimed, it sets `status.phase_estimate` instead.
+        """
         if status.campaign != self._campaign:
             self._campaign, self._previous = status.campaign, None
             self._utilization, self._observed_s = 1.0, 0.0
@@ -50,10 +53,19 @@ class FinishEstimator:
         ]
         if status.state != "running" or status.stale or status.has_critical_problem() or not working:
             return None
-        job_counts, slot_count = status.remaining_job_counts, sum(item.slot_count for item in working)
-        durations_s = {stage: _average_duration(working, stage) for stage in job_counts}
-        pending_durations_s = [durations_s[stage] for stage, count in job_counts.items() if count]
-        if not pending_durations_s or not all(pending_durations_s) or _awaits_site(status, capacities):
+        slot_count = sum(item.slot_count for item in working)
+        durations_s = {stage: _average_duration(working, stage) for stage in status.remaining_job_counts}
+        phases = {name: stage.phase for name, stage in status.stages.items()}
+        pending_stages = [stage for stage, count in status.remaining_job_counts.items() if count]
+        untimed_phase = min(
+            (phases[stage] for stage in pending_stages if not durations_s[stage]), default=None
+        )
+        job_counts = {
+            stage: count
+            for stage, count in status.remaining_job_counts.items()
+            if untimed_phase is None or phases[stage] < untimed_phase
+        }
+        if not any(job_counts.values()) or _awaits_site(status, capacities):
             return None
         progress_timeout_s = max(MIN_AVERAGING_S, PROGRESS_TIMEOUT_JOB_COUNT * max(durations_s.values()))
         if now - self._progress[0] > progress_timeout_s:
@@ -63,16 +75,19 @@ class FinishEstimator:
             return sum(count * durations_s[stage] for stage, count in counts.items()) / slot_count
 
         remaining_s = compute_full_speed_time(job_counts)
-        # Spare slots do not shorten the last jobs. Those of the earliest stage are half done on average.
-        critical_path_s = sum(pending_durations_s) - sum(pending_durations_s[:1]) / 2
+        critical_path_s = _compute_critical_path(status, job_counts, durations_s)
         if self._awaits_links(status, max(remaining_s, critical_path_s)):
             return None  # The time without an estimate does not lower the utilization.
         self._previous = now, job_counts
-        if previous:
+        if previous and previous[1].keys() == job_counts.keys():
             progress_s = max(0.0, compute_full_speed_time(previous[1]) - remaining_s)
             self._update_utilization(progress_s, now - previous[0], max(durations_s.values()))
         remaining_s += _compute_tail(job_counts, durations_s)
-        return round(max(remaining_s / min(self._utilization, 1.0), critical_path_s), 1)
+        remaining_s = round(max(remaining_s / min(self._utilization, 1.0), critical_path_s), 1)
+        if untimed_phase is None:
+            return remaining_s
+        status.phase_estimate = PhaseEstimate(untimed_phase - 1, remaining_s)
+        return None
 
     def _awaits_links(self, status: Status, remaining_s: float) -> bool:
         # On a link that is too slow, the backlog grows with the done jobs.
@@ -105,6 +120,18 @@ def _awaits_site(status: Status, capacities: Mapping[str, Capacity]) -> bool:
         elif not (capacities[name].can_work or site.drain) and site.done_job_count < site.owned_job_count:
             return True
     return lost_count > MAX_UNMODELED_FRACTION * sum(status.remaining_job_counts.values())
+
+
+def _compute_critical_path(
+    status: Status, job_counts: Mapping[str, int], durations_s: Mapping[str, float]
+) -> float:
+    """Spare slots do not shorten the last chain of jobs. Its first job is half done on average."""
+    end_times_s: dict[str, float] = {}
+    for name, stage in status.stages.items():
+        if job_counts.get(name):
+            start_s = max(filter(None, map(end_times_s.get, stage.sources)), default=-durations_s[name] / 2)
+            end_times_s[name] = start_s + durations_s[name]
+    return max(end_times_s.values())
 
 
 def _compute_tail(job_counts: Mapping[str, int], durations_s: Mapping[str, float]) -> float:

@@ -41,12 +41,17 @@ export function renderSummary({ status, throughput }) {
   );
 }
 
-function describeFinish({ state, time, remaining_s: seconds, remaining_job_counts: counts, problem_details: problems }) {
+function describeFinish(status) {
+  const { state, time, remaining_s: seconds, phase_estimate: phaseEstimate, problem_details: problems } = status;
   if (["complete", "published"].includes(state)) return ["finished"];
   if (["cancelled", "superseded"].includes(state)) return [state];
-  const jobs = `${formatCount(counts.image ?? 0)} image and ${formatCount(counts.patch ?? 0)} patch jobs left`;
+  const counts = Object.entries(status.remaining_job_counts);
+  const stageCounts = counts.map(([stage, count]) => `${formatCount(count)} ${stage}`).join(" and ");
+  const totalCount = formatCount(counts.reduce((sum, [, count]) => sum + count, 0));
+  const jobs = `${counts.length === 2 ? stageCounts : totalCount} jobs left`;
   if (seconds !== null) return [formatDuration(seconds), formatTime(time + seconds), jobs];
   if (problems[0]?.severity === "critical") return [createElement("span", "error", "needs action"), jobs];
+  if (phaseEstimate) return ["unknown", `phase ${phaseEstimate.phase} ends in ${formatDuration(phaseEstimate.remaining_s)}`, jobs];
   return [state === "running" ? "unknown" : state, jobs];
 }
 

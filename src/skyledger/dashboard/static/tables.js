@@ -10,6 +10,19 @@ function markStale(site, text) {
   return site.stale ? createElement("span", "warning", `stale for ${formatDuration(site.age_s)}`) : text;
 }
 
+export function renderStages({ status }) {
+  const rows = Object.entries(status.stages).map(([name, stage]) => [
+    name,
+    stage.dimension,
+    stage.phase,
+    stage.sources.join(", "),
+    ...[stage.job_count, stage.done_job_count, stage.accepted_job_count].map((count) => formatCount(count)),
+    createElement("span", stage.approval === "required" ? "warning" : "muted", stage.approval ?? "-"),
+  ]);
+  const headings = ["Stage", "Dimension", "Phase", "Reads", "Jobs", "Done", "Accepted", "Approval"];
+  setChildren("stages", createTable(headings, rows, "No campaign has been submitted."));
+}
+
 export function renderLinks({ status, links }) {
   const rows = links.map((link) => [
     createSiteLabel(status, link.source),

@@ -10,6 +10,7 @@ from skyledger.protocol.storage import Availability
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import BlockSealed
+from skyledger.registry.frontier import awaits_checkpoint
 from skyledger.registry.leader.context import LeaderContext, log_failed_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
@@ -60,7 +61,9 @@ class Checkpointer:
         )
 
     def find_waiting_block(self, campaign: SiteCampaign) -> PendingBlock | None:
-        if (block := next(filter(campaign.awaits_checkpoint, campaign.seals), None)) is None:
+        if (
+            block := next((item for item in campaign.seals if awaits_checkpoint(campaign, item)), None)
+        ) is None:
             return None
         return PendingBlock(block, self.describe_sealed_block(campaign, block))
 
@@ -73,10 +76,11 @@ class Checkpointer:
             return handoff
         if campaign.state.schemas.get_schema(block) and campaign.ledger.catalog_schema is None:
             return "waits for the catalog schema to be inherited or fixed"
-        if campaign.awaits_checkpoint(block):
+        if awaits_checkpoint(campaign, block):
             return "waits for a second site's receipt and a checkpoint"
-        readers = ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block)))
-        return f"will be accepted with a patch block that reads it ({readers})"
+        if readers := ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block))):
+            return f"will be accepted with a patch block that reads it ({readers})"
+        return "will be accepted with the other blocks of its shard"
 
     def _skip_handoff(self) -> None:
         """R25.5: a lone site's block needs no receipt."""

@@ -11,6 +11,7 @@ from skyledger.protocol.sites import Activity, AgedReport, Capacity, RunningLeas
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import describe_waiting_jobs
 from skyledger.registry.failures import ExhaustedState
+from skyledger.registry.frontier import awaits_checkpoint
 from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
@@ -147,6 +148,7 @@ class Reporter:
         return replace(
             report,
             campaign=campaign.name,
+            started_stages=tuple(self._dispatcher.leases.unfinished_counts),
             own_file_uses=self._software.list_own_file_uses(),
             done_blocks=_list_done_blocks(campaign),
             excluded_blocks=tuple(
@@ -222,7 +224,7 @@ class Reporter:
             scheduler is None
             or scheduler.queue.has_jobs
             or any(not lease.is_cancelled for lease in self._dispatcher.leases)
-            or any(map(campaign.awaits_checkpoint, campaign.progress))
+            or any(awaits_checkpoint(campaign, block) for block in campaign.progress)
             or campaign.list_stale_schema_blocks()
             or any(map(campaign.can_match, campaign.ledger.unaccepted_blocks[campaign.site]))
             or (missing_inputs := self._receiver.list_missing_inputs()) is None

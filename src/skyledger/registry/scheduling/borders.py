@@ -1,13 +1,14 @@
 """The images that each link would still have to carry after some shards change their owner."""
 
 import functools
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.mobility import sort_sources
+from skyledger.plan.phases import Phase
 
 FRONTIER_SHARE = 0.15  # The images that a site's checkpoints would send, per unaccepted job.
 MAX_CACHED_MASK_PAIRS = 4096
@@ -18,21 +19,31 @@ ShardMoves = Mapping[str, NDArray[np.intp]]  # By recipient.
 class BorderModel:
     """A set of sites is a bit mask. A block must travel from a site that has it to each that reads it."""
 
-    def __init__(self, ledger: Campaign, sites: Collection[str], movable_blocks: Collection[int]) -> None:
+    def __init__(
+        self, ledger: Campaign, phase: Phase, sites: Collection[str], movable_blocks: Iterable[int]
+    ) -> None:
         """`sites` can send and receive. `movable_blocks` can run at any site that reads them."""
         graph = self._graph = ledger.graph
+        self._phase = phase
         self._sites = sort_sources(ledger, sites)
-        self._job_counts = np.array(graph.job_counts, np.float64)
-        self._holders = np.zeros(graph.block_count, np.intp)
-        owners = np.zeros(graph.block_count, np.intp)
+        holders, owners = np.zeros((2, graph.block_count), np.intp)
         frontier_loads = (1 - np.eye(len(sites))) * FRONTIER_SHARE / max(1, len(sites) - 1)
         for index, site in enumerate(self._sites):
             owners[np.array(ledger.unaccepted_blocks[site].to_array(), np.intp)] = 1 << index
-            self._holders[np.array(ledger.held_blocks[site].to_array(), np.intp)] |= 1 << index
-            frontier_loads[index] *= ledger.totals[site].unaccepted_job_count
-        self._holders |= owners
-        self._holders[list(movable_blocks)] = 0
-        self._shard_owners = owners[: graph.shard_count]
+            holders[np.array(ledger.held_blocks[site].to_array(), np.intp)] |= 1 << index
+            frontier_loads[index] *= sum(
+                ledger.totals[site].count_unaccepted_jobs(item.name) for item in phase.stages
+            )
+        holders |= owners
+        holders[list(movable_blocks)] = 0
+        # These two arrays, and those of reader sites, are by index in `phase.image_blocks`.
+        self._holders = holders[phase.image_blocks.start : phase.image_blocks.stop]
+        self._job_counts = np.array(
+            graph.job_counts[phase.image_blocks.start : phase.image_blocks.stop], np.float64
+        )
+        self._shard_owners = np.bitwise_or.reduce(
+            [owners[item.start : item.stop] for item in phase.group_ranges]
+        )
         self._frontier_loads = frontier_loads.ravel()
 
     def compute_cost(self, moves: ShardMoves) -> float:
@@ -44,7 +55,7 @@ class BorderModel:
         before, after = (self._sum_loads(self._find_reader_sites(item)) for item in ({}, moves))
         return float((after - self._frontier_loads).max(where=after > before, initial=0.0))
 
-    def assign_image_blocks(self, moves: ShardMoves, blocks: Collection[int]) -> dict[int, str]:
+    def assign_image_blocks(self, moves: ShardMoves, blocks: Iterable[int]) -> dict[int, str]:
         """Give each of the movable `blocks` to the site of `moves` that reads it and loads the links least.
 
         A block that none of those sites reads is omitted.
@@ -53,12 +64,12 @@ class BorderModel:
         loads = self._sum_loads(np.where(self._holders, reader_sites, 0))
         candidates = sum(1 << self._sites.index(site) for site in moves)
         for block in sorted(blocks, key=self._graph.job_counts.__getitem__, reverse=True):
-            readers = reader_sites.item(block)
+            readers = reader_sites.item(block - self._phase.image_blocks.start)
             if len(indexes := _list_sites(readers & candidates)) > 1:
                 shares = np.array(
                     [_compute_link_shares(len(self._sites), 1 << index, readers) for index in indexes]
                 )
-                options = loads + self._job_counts[block] * shares
+                options = loads + self._graph.job_counts[block] * shares
                 best = int(np.square(options).sum(axis=1).argmin())
                 loads, indexes = options[best], [indexes[best]]
             if indexes:
@@ -83,8 +94,8 @@ class BorderModel:
         owners = self._shard_owners.copy()
         for site, shards in moves.items():
             owners[shards] = 1 << self._sites.index(site)
-        readers, offsets = map(np.asarray, self._graph.reader_arrays)
-        return np.append(np.zeros_like(owners), np.bitwise_or.reduceat(owners[readers], offsets))
+        shards, counts = map(np.asarray, self._phase.image_shard_arrays)
+        return np.asarray(np.bitwise_or.reduceat(owners[shards], counts.cumsum() - counts))
 
 
 @functools.cache

@@ -9,13 +9,13 @@ from skyledger.registry.campaign import SiteCampaign
 def find_surplus_blocks(campaign: SiteCampaign, started: set[int], *, is_working: bool) -> set[int]:
     """Return the blocks that the site must not start.
 
-    While `is_working`, it also completes each shard whose interior is `started`, so that those images need
-    not cross a link.
+    While `is_working`, it also completes each group that has a `started` block or interior, so that their
+    outputs need not cross a link.
     """
     graph, retained = campaign.graph, set(started)
-    for block in started if is_working else ():
-        if len(readers := graph.readers[block]) == 1:
-            retained.update(readers, graph.inputs[readers[0]])
+    groups = {campaign.ledger.get_phase(block).get_sole_group(block) for block in started if is_working}
+    for group in groups:
+        retained.update(group, *map(graph.inputs.__getitem__, group))
     return set(filter(campaign.is_assigned, campaign.ledger.list_unaccepted_blocks(campaign.site))) - retained
 
 

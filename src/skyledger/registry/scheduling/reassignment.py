@@ -3,12 +3,14 @@
 The machine takes events and the time, and returns instructions. It does no I/O.
 """
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
 from skyledger.ledger.mobility import find_movable_blocks
+from skyledger.plan.phases import Phase
 from skyledger.protocol.ledger import Move, Reassign, Rejoin
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.resources import NO_RESOURCES, Resources
@@ -20,6 +22,7 @@ from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling import draining
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.registry.scheduling.link_rate import LinkRateEstimator
+from skyledger.registry.scheduling.rebalancing import Rebalancer, list_reached_phases
 from skyledger.registry.scheduling.scheduler import Scheduler
 
 STALL_FENCE_RATIO = 2.0
@@ -70,8 +73,7 @@ class ReassignmentMachine:
         self._stall_count = (-1, 0)  # An `ownership_sequence`, and `_count_stalls` at that sequence.
         self._oversized_since: dict[Resources, float] = {}  # By the demand that no worker fits.
         self._pending_reason = MoveReason.REBALANCE  # Of the latest `PendingReassignment`, unless drained.
-        self._recipient: str | None = None
-        self._recipient_since = 0.0
+        self._recipients: dict[Phase, tuple[str, float]] = {}  # Each with the time since which it is that.
         self._link_rate = LinkRateEstimator()
 
     @property
@@ -150,7 +152,8 @@ class ReassignmentMachine:
         if moves := self._plan_oversized_moves(scheduler, reports, now, includes_started=True):
             return [Reassign(campaign.name, MoveReason.STALL, site, moves)]
         self._pending_reason = MoveReason.REBALANCE
-        if moves := self._plan_oversized_moves(scheduler, reports, now, includes_started=False):
+        moves = self._plan_oversized_moves(scheduler, reports, now, includes_started=False)
+        if moves := moves or _plan_survey_moves(scheduler, reports, now):
             self._pending_reason = MoveReason.STALL
         elif site in modes.drained:
             moves = self._plan_drain(scheduler, reports, withheld, now)
@@ -223,9 +226,12 @@ class ReassignmentMachine:
             moved = {block for block in blocks if block in movable and not scheduler.leases.is_leased(block)}
             if not includes_started:
                 moved = {block for block in moved if not scheduler.is_started(block, now)}
-            # A shard follows its interior, whose images would otherwise all cross a link.
-            all_readers = [campaign.graph.readers[block] for block in moved]
-            moved.update(readers[0] for readers in all_readers if len(readers) == 1 and readers[0] in movable)
+            # A group follows its interior, whose images would otherwise all cross a link.
+            phases = {block: campaign.ledger.get_phase(block) for block in moved}
+            groups = [
+                phase.get_sole_group(block) for block, phase in phases.items() if block in phase.image_blocks
+            ]
+            moved.update(filter(movable.__contains__, itertools.chain.from_iterable(groups)))
             if moved:
                 return Balancer(campaign, recipients).divide_blocks(site, sorted(moved))
         return []
@@ -252,19 +258,29 @@ class ReassignmentMachine:
         sequence = campaign.ledger.ownership_sequence
         if not all(item.capacity.is_known and item.ledger_sequence >= sequence for item in reports.values()):
             return []
-        balancer = Balancer(campaign, reports)
-        if (recipient := balancer.find_recipient()) != self._recipient:
-            self._recipient, self._recipient_since = recipient, now
-        if recipient is None:
-            return []
-        if now - self._recipient_since < PERSISTENCE_SHARE * balancer.estimate_remaining_seconds(recipient):
-            return []
+        previous, self._recipients = self._recipients, {}
+        moves: list[Move] = []
+        for phase in list_reached_phases(campaign, reports[self._site]):
+            rebalancer = Rebalancer(campaign, reports, phase)
+            if (recipient := rebalancer.find_recipient()) is None:
+                continue
+            since = previous[phase][1] if phase in previous and previous[phase][0] == recipient else now
+            self._recipients[phase] = recipient, since
+            if now - since >= PERSISTENCE_SHARE * rebalancer.estimate_remaining_seconds(recipient):
+                moves += self._plan_phase_moves(scheduler, rebalancer, phase, reports[recipient], now)
+        return moves
+
+    def _plan_phase_moves(
+        self, scheduler: Scheduler, rebalancer: Rebalancer, phase: Phase, report: SiteReport, now: float
+    ) -> list[Move]:
+        """`report` is the recipient's."""
+        campaign, recipient = scheduler.campaign, report.site
 
         def is_unstarted(block: int) -> bool:
             if campaign.get_block_state(block) is not BlockState.PENDING or scheduler.is_started(block, now):
                 return False
             demand = scheduler.queue.demands.get_initial_demand(block)
-            if demand != NO_RESOURCES and not reports[recipient].capacity.can_hold(demand):
+            if demand != NO_RESOURCES and not report.capacity.can_hold(demand):
                 return False
             # The block's reusable results may be at this site, but it matches none during its pause.
             if not self._registry.is_paused and _may_reuse_results(campaign, block):
@@ -274,14 +290,14 @@ class ReassignmentMachine:
                 return False
             return block not in campaign.progress  # A move would reset its failed attempts.
 
-        moves = balancer.plan_rebalance(
+        moves = rebalancer.plan_rebalance(
             recipient, list(scheduler.queue.ranks), is_unstarted, self._link_rate.bytes_per_s
         )
         if moves or not self._registry.is_paused:
             return moves
         # Image blocks otherwise move only with a shard, and other sites' shards would wait for these.
         movable = find_movable_blocks(campaign.ledger, self._site, [recipient])
-        blocks = filter(is_unstarted, filter(campaign.list_reader_sites, movable))
+        blocks = filter(is_unstarted, filter(campaign.list_reader_sites, movable & phase.blocks))
         return [campaign.describe_move(block, recipient) for block in blocks]
 
     def _propose_pending_moves(self, campaign: SiteCampaign) -> list[Instruction]:
@@ -293,6 +309,21 @@ class ReassignmentMachine:
         ]
         reason = MoveReason.DRAIN if self._site in modes.drained else self._pending_reason
         return [Reassign(campaign.name, reason, self._site, moves)] if moves else []
+
+
+def _plan_survey_moves(scheduler: Scheduler, reports: Reports, now: float) -> list[Move]:
+    """Give away a survey job that fits no worker here, before its inputs are ready and all sites wait."""
+    campaign, capacity = scheduler.campaign, reports[scheduler.campaign.site].capacity
+    blocks = campaign.ledger.survey_blocks & campaign.ledger.unaccepted_blocks[campaign.site]
+    if not (blocks and capacity.is_known and capacity.can_work) or capacity.has_silent_workers:
+        return []
+    balancer, moves = Balancer(campaign, reports), []
+    for block in blocks:
+        is_untouched = block not in campaign.progress and not scheduler.is_started(block, now)
+        is_oversized = is_untouched and not balancer.choose_survey_site(block, [campaign.site])
+        if is_oversized and (site := balancer.choose_survey_site(block, reports)):
+            moves.append(campaign.describe_move(block, site))
+    return moves
 
 
 def _may_reuse_results(campaign: SiteCampaign, block: int) -> bool:

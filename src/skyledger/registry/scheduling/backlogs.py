@@ -1,0 +1,87 @@
+"""The work that each site has left in one phase, and the rate at which it does that work."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyledger.ledger.campaign import Campaign
+from skyledger.plan.phases import Phase
+from skyledger.protocol.sites import SiteReport
+
+MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
+
+
+@dataclass(frozen=True, slots=True)
+class Backlog:
+    """Work is measured in jobs of the phase's first stage."""
+
+    work: float
+    work_per_s: float
+
+    @property
+    def duration_s(self) -> float:
+        return self.work / self.work_per_s if self.work_per_s else float("inf")
+
+
+class PhaseBacklogs:
+    """Phases are compared separately, because a site that reaches a barrier early has to wait there."""
+
+    def __init__(self, ledger: Campaign, phase: Phase, reports: Mapping[str, SiteReport], site: str) -> None:
+        """`reports` has those of `site`, whose durations are preferred, and of the sites that it hears."""
+        self._ledger = ledger
+        self._graph = ledger.graph
+        self.phase = phase
+        capacities = [reports[site].capacity, *(report.capacity for report in reports.values())]
+        unit = self._unit_stage = phase.stages[0].name
+        # A site that has timed no such job is assumed to be as fast per slot as the first one that has.
+        self._reference = next((item for item in capacities if unit in item.job_seconds), capacities[0])
+        unit_s = self._reference.job_seconds.get(unit, 1.0)
+        self._job_work = {  # By stage.
+            name: next(filter(None, (item.job_seconds.get(name) for item in capacities)), unit_s) / unit_s
+            for name in (stage.name for stage in phase.stages)
+        }
+        self.by_site = {name: self._estimate_backlog(report) for name, report in reports.items()}
+
+    def measure_work(self, blocks: Iterable[int]) -> float:
+        graph = self._graph
+        return sum(graph.job_counts[block] * self._job_work[graph.get_stage_name(block)] for block in blocks)
+
+    def measure_shard_work(self, blocks: Iterable[int]) -> NDArray[np.float64]:
+        """Return the work of `blocks` in each shard's group, with the shard's part of the images it reads."""
+        graph, phase = self._graph, self.phase
+        work, indexes = np.zeros(graph.block_count), list(blocks)
+        work[indexes] = np.array(graph.job_counts)[indexes]
+        for stage, job_work in self._job_work.items():
+            work[graph.stage_blocks[stage].start : graph.stage_blocks[stage].stop] *= job_work
+        shards, shard_counts = map(np.asarray, phase.image_shard_arrays)
+        parts = np.repeat(
+            work[phase.image_blocks.start : phase.image_blocks.stop] / shard_counts, shard_counts
+        )
+        group_work = sum(work[item.start : item.stop] for item in phase.group_ranges)
+        return np.asarray(np.bincount(shards, parts, graph.shard_count) + group_work)
+
+    def select_fitting_blocks(self, blocks: Sequence[int], quota: float) -> list[int]:
+        """Return each of `blocks`, in turn, whose work fits the rest of `quota`."""
+        selected = []
+        for block in blocks:
+            if (work := self.measure_work([block])) <= quota:
+                selected.append(block)
+                quota -= work
+        return selected
+
+    def _estimate_backlog(self, report: SiteReport) -> Backlog:
+        totals, capacity = self._ledger.totals[report.site], report.capacity
+        work = sum(totals.count_unaccepted_jobs(stage) * weight for stage, weight in self._job_work.items())
+        for block, job_count in self._ledger.iterate_done_blocks(report):
+            work -= job_count * self._job_work.get(self._graph.get_stage_name(block), 0.0)
+        if not capacity.can_work:
+            return Backlog(work, 0.0)
+        measured = capacity if self._unit_stage in capacity.job_seconds else self._reference
+        unit_s = measured.job_seconds.get(self._unit_stage, 1.0)
+        work_per_s = capacity.slot_count * measured.speed_factor / unit_s
+        # The site's running jobs are half finished on average, and it keeps working during a move.
+        if capacity.has_runnable_jobs:
+            work = max(work - capacity.slot_count / 2 - MOVE_LATENCY_S * work_per_s, work / 2)
+        return Backlog(work, work_per_s)

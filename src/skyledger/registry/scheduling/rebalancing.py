@@ -1,0 +1,163 @@
+"""Which unstarted blocks of one phase a site gives away, so that all sites finish that phase together."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+
+import numpy as np
+from pyroaring import BitMap
+
+from skyledger.plan.phases import Phase
+from skyledger.plan.regions import list_compact_orders, order_blocks_by_affinity, order_by_affinity
+from skyledger.protocol.ledger import Move
+from skyledger.protocol.sites import SiteReport
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.scheduling.backlogs import Backlog, PhaseBacklogs
+from skyledger.registry.scheduling.borders import BorderModel
+
+# A site gives up work only if another would finish this much sooner. Small differences are noise, and
+# those that are real grow, relative to the remaining time, until they pass this ratio.
+IMBALANCE_RATIO = 0.85
+# A rate that the slots do not limit can halve and recover within a minute, which would reverse earlier moves.
+UNSTEADY_IMBALANCE_RATIO = 0.5
+MIN_GAIN_S = 1.0
+MAX_RESTRICTED_SHARE = 0.5  # Of the interior of a shard that is rebalanced.
+IMBALANCE_PENALTY = 0.2  # The images on a link that are as costly as one job above or below the quota.
+
+
+def list_reached_phases(campaign: SiteCampaign, report: SiteReport) -> list[Phase]:
+    """Return the phases that the site works on, or waits to start. Later durations are still unknown."""
+    ledger = campaign.ledger
+    unfinished = ledger.unaccepted_blocks[campaign.site] - BitMap(campaign.seals.keys())
+    phases = [phase for phase in ledger.phases if unfinished.intersect(phase.blocks)]
+    if len(phases) < 2 or not report.capacity.can_work:
+        return phases
+    started = BitMap(campaign.progress.keys())
+    return [phase for phase in phases if phase is phases[0] or started.intersect(phase.blocks)]
+
+
+class Rebalancer:
+    """One site's choices, from the reports of the sites that it hears, its own included."""
+
+    def __init__(self, campaign: SiteCampaign, reports: Mapping[str, SiteReport], phase: Phase) -> None:
+        self._campaign = campaign
+        self._graph = campaign.graph
+        self._ledger = campaign.ledger
+        self._reports = reports
+        self._phase = phase
+        self._backlogs = PhaseBacklogs(campaign.ledger, phase, reports, campaign.site)
+        self._own = self._backlogs.by_site[campaign.site]
+
+    def find_recipient(self) -> str | None:
+        """Return the site that would finish first, if that is much sooner than this site."""
+        if self._reports[self._campaign.site].capacity.has_silent_workers:
+            return None
+        recipient = min(self._reports, key=self.estimate_remaining_seconds)
+        is_steady = all(report.capacity.speed_factor == 1 for report in self._reports.values())
+        ratio = IMBALANCE_RATIO if is_steady else UNSTEADY_IMBALANCE_RATIO
+        if self.estimate_remaining_seconds(recipient) >= ratio * self._own.duration_s:
+            return None
+        capacity = self._reports[recipient].capacity
+        if not self._own.work_per_s and (capacity.has_runnable_jobs or capacity.awaits_space):
+            return None  # This site's workers may yet arrive.
+        return recipient
+
+    def estimate_remaining_seconds(self, site: str) -> float:
+        return self._backlogs.by_site[site].duration_s
+
+    def plan_rebalance(
+        self,
+        recipient: str,
+        schedule: Sequence[int],
+        is_unstarted: Callable[[int], bool],
+        link_bytes_per_s: float = math.inf,
+    ) -> list[Move]:
+        """Give `recipient` unstarted blocks of `schedule`, so that the sites finish together."""
+        if not self._is_gain_sufficient(recipient, 0.0):
+            return []  # No block can pass this test, so skip the cost of ordering them.
+        schedule = list(filter(self._phase.blocks.__contains__, schedule))
+        unstarted = (
+            BitMap(filter(is_unstarted, schedule)) & self._ledger.unaccepted_blocks[self._campaign.site]
+        )
+        blocks = self._select_region(recipient, schedule, unstarted, link_bytes_per_s)
+        blocks = blocks or self._select_single_blocks(recipient, unstarted)
+        return [self._campaign.describe_move(block, recipient) for block in blocks]
+
+    def _select_region(
+        self, recipient: str, schedule: Sequence[int], unstarted: BitMap, link_bytes_per_s: float
+    ) -> list[int]:
+        """Return the groups of a compact region, and the image blocks that should go with them."""
+        if not (shards := self._list_movable_shards(schedule, recipient, unstarted)):
+            return []
+        phase, quota = self._phase, self._compute_quota(recipient)
+        movable = unstarted - self._ledger.find_unrunnable_blocks(recipient)
+        shard_work, regions = self._backlogs.measure_shard_work(movable), []
+        for order in list_compact_orders(self._graph, shards):
+            work = shard_work[order].cumsum()
+            last = int(np.abs(work - quota).argmin())
+            for index in range(max(0, last - 1), last + 1):
+                if self._is_gain_sufficient(recipient, work[index]):
+                    regions.append((order[: index + 1], IMBALANCE_PENALTY * abs(work[index] - quota)))
+        if not regions:
+            return []
+        borders = BorderModel(self._ledger, phase, self._reports, movable & BitMap(phase.image_blocks))
+        region, _ = min(regions, key=lambda item: borders.compute_cost({recipient: item[0]}) + item[1])
+        border_bytes = borders.count_queued_images({recipient: region}) * self._measure_image_bytes()
+        if border_bytes / link_bytes_per_s > self._own.duration_s:
+            return []  # This site would finish before the new border had crossed the link.
+        images = movable & BitMap(block for shard in region for block in phase.shard_images[shard])
+        owners = borders.assign_image_blocks({recipient: region, self._campaign.site: region[:0]}, images)
+        group_blocks = [block for shard in region for block in phase.groups[shard] if block in movable]
+        return [*group_blocks, *(block for block in images if owners[block] == recipient)]
+
+    def _select_single_blocks(self, recipient: str, unstarted: BitMap) -> list[int]:
+        """These add no border, so any subset can move."""
+        backlogs, near = self._backlogs, self._ledger.list_shards(recipient, self._phase)
+        movable = (unstarted & self._phase.single_blocks) - self._ledger.find_unrunnable_blocks(recipient)
+        if not movable:
+            return []
+        blocks = order_blocks_by_affinity(self._graph, movable, near)
+        blocks = backlogs.select_fitting_blocks(blocks, self._compute_quota(recipient)) or [
+            min(movable, key=lambda block: backlogs.measure_work([block]))
+        ]
+        return blocks if self._is_gain_sufficient(recipient, backlogs.measure_work(blocks)) else []
+
+    def _compute_quota(self, recipient: str) -> float:
+        """Return the most work that can move before either site passes the common finish time."""
+        other, backlogs = self._backlogs.by_site[recipient], self._backlogs.by_site.values()
+        common_s = sum(item.work for item in backlogs) / sum(item.work_per_s for item in backlogs)
+        surplus_work = self._own.work - common_s * self._own.work_per_s
+        spare_capacity = common_s * other.work_per_s - other.work
+        return min(surplus_work, spare_capacity)
+
+    def _is_gain_sufficient(self, recipient: str, work: float) -> bool:
+        """Return whether `recipient` would finish sooner with `work` added than this site would now."""
+        other = self._backlogs.by_site[recipient]
+        return Backlog(other.work + work, other.work_per_s).duration_s + MIN_GAIN_S <= self._own.duration_s
+
+    def _list_movable_shards(self, schedule: Sequence[int], recipient: str, unstarted: BitMap) -> list[int]:
+        """Return the shards with nothing done but borders, nearest to `recipient` first."""
+        graph, phase, measure_work = self._graph, self._phase, self._backlogs.measure_work
+        unrunnable = self._ledger.find_unrunnable_blocks(recipient)
+        owned = self._ledger.unaccepted_blocks[self._campaign.site]
+
+        def is_movable(shard: int) -> bool:
+            """The images that `recipient` cannot read stay here, and their outputs must cross a link."""
+            interior = [block for block in phase.shard_images[shard] if not phase.is_border(block)]
+            group = filter(owned.__contains__, phase.groups[shard])
+            if not all(map(unstarted.__contains__, (*group, *interior))):
+                return False
+            restricted_work = measure_work(filter(unrunnable.__contains__, interior))
+            return restricted_work <= MAX_RESTRICTED_SHARE * measure_work(interior)
+
+        group_blocks = (block for block in schedule if block in unstarted and phase.get_group(block))
+        shards = list(filter(is_movable, dict.fromkeys(map(graph.get_offset, group_blocks))))
+        nearest = order_by_affinity(graph, shards[::-1], self._ledger.list_shards(recipient, phase))
+        # A disc around one shard has a shorter border than a strip along the recipient's region.
+        return order_by_affinity(graph, nearest, nearest[:1])
+
+    def _measure_image_bytes(self) -> float:
+        """Return the INPUT bytes per job of an accepted image block, or 0 if there is none."""
+        if not (blocks := self._ledger.accepted_blocks & BitMap(self._phase.image_blocks)):
+            return 0.0
+        seal = self._ledger.records[blocks.max()].seal
+        return seal.input_bytes / self._graph.job_counts[blocks.max()] if seal else 0.0
