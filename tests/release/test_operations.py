@@ -180,7 +180,7 @@ def test_ancestors_credentials_are_redacted_and_its_other_stage_stays_reusable(c
     campaign.spec = replace(campaign.spec, pipeline=pipeline, reuse=reuse)
     operations = build_operations(asyncio.run(campaign.get_records()))
     assert b"hunter2" not in encode_json(operations)
-    assert list_valid_versions(operations, "image") == [
+    assert list_valid_versions(operations, pipeline.stage_table[0], "dr1") == [
         (None, pipeline.version),
         ("second", pipeline.version),
     ]

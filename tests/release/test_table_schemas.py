@@ -67,7 +67,7 @@ def force_schema(monkeypatch, columns, *, is_converted=True):
     monkeypatch.setattr(
         building,
         "choose_schema",
-        lambda name, samples: result if name == "forced" else choose_schema(name, samples),
+        lambda name, samples, *_, **__: result if name == "forced" else choose_schema(name, samples),
     )
 
 
@@ -191,7 +191,7 @@ def test_refusal_lists_the_reasons_of_every_check_and_table(table_campaign, monk
     async def refuse_rows(*_):
         raise ReleaseRefusedError(["rows"], is_permanent=False)
 
-    def refuse_schema(name, _samples):
+    def refuse_schema(name, *_, **__):
         raise ReleaseRefusedError([name], is_permanent=True)
 
     monkeypatch.setattr(building, "account_for_rows", refuse_rows)

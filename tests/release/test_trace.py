@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from prov.model import ProvDocument, ProvElement, ProvRelation, ProvUsage
 
 from skyledger.cli.main import main
+from skyledger.plan import overlaps
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.rows import ExposureRows
 from skyledger.protocol.files import ExternalFile
-from skyledger.release.trace import geometry
 from skyledger.release.trace.directory import open_tracer
-from skyledger.release.trace.tracer import Page
+from skyledger.release.trace.source import Page
 from skyledger.specs.pipeline import ExternalInputSpec
 from skyledger.specs.reuse import Origin
 from tests.plan.plans import SPECIAL_POSITIONS, build_plan_around
@@ -40,7 +40,7 @@ def last_object(intact_release):
 
 @pytest.mark.parametrize("position", SPECIAL_POSITIONS)
 def test_traced_edges_are_those_of_the_expansion(position, monkeypatch):
-    monkeypatch.setattr(geometry, "_CHUNK_EXPOSURES", 3)
+    monkeypatch.setattr(overlaps, "_CHUNK_EXPOSURES", 3)
     plan = build_plan_around(SPECIAL_POSITIONS[position], 4, patch_order=8)
     edges = []
     for inputs in map(PlanExpander(plan).expand_shard, range(plan.graph.shard_count)):
@@ -48,14 +48,14 @@ def test_traced_edges_are_those_of_the_expansion(position, monkeypatch):
         columns = (patches, inputs.exposure_index[inputs.images], inputs.detector[inputs.images])
         edges += zip(*(column.tolist() for column in columns), strict=True)
     for patch in plan.patches[::25].tolist():
-        assert list(geometry.iterate_patch_inputs(plan, patch)) == [
+        assert list(overlaps.iterate_patch_inputs(plan, patch)) == [
             edge[1:] for edge in edges if edge[0] == patch
         ]
     assert edges == sorted(
         (patch, exposure, detector)
         for exposure in range(4)
         for detector, patches in enumerate(
-            geometry.list_overlapped_patches(plan, np.full(189, exposure), np.arange(189))
+            overlaps.list_overlapped_patches(plan, np.full(189, exposure), np.arange(189))
         )
         for patch in patches
     )

@@ -153,7 +153,7 @@ def test_every_summary_field_is_checked(release_copy):
     path = release_copy / "release.json"
     summary = json.loads(path.read_text())
     for name, value in summary.items():
-        wrong_value = {} if isinstance(value, dict) else value * 2 or 7
+        wrong_value = ({} if value else {"x": 1}) if isinstance(value, dict) else value * 2 or 7
         path.write_text(json.dumps(summary | {name: wrong_value}, indent=2) + "\n")
         regenerate_checksums(release_copy)
         assert str(wrong_value) in verify_release(release_copy).problems[0]

@@ -20,7 +20,7 @@ from skyledger.release.checksums import read_checksums
 from skyledger.release.export import export_release
 from skyledger.release.serve.candidate import StoredCandidate
 from skyledger.release.trace.directory import open_tracer
-from skyledger.release.trace.tracer import Page
+from skyledger.release.trace.source import Page
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.system.errors import SkyledgerError
@@ -90,6 +90,8 @@ def test_a_candidate_of_the_previous_format_verifies(exports, tmp_path):
     (directory / "release.json").write_bytes(layout.encode_json(summary))
     regenerate_checksums(directory)
     assert "accepted_shard_count" in verify_release(directory).problems[0]
+    del summary["job_counts"], summary["rerun_job_counts"], summary["required_site_count"]
+    (directory / "release.json").write_bytes(layout.encode_json(summary))
     (directory / "software.json").unlink()
     shutil.rmtree(directory / "software")
     regenerate_checksums(directory)

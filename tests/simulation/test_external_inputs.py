@@ -10,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.release.trace.prov import build_prov_document
-from skyledger.release.trace.tracer import Page, connect_tracer
+from skyledger.release.trace.source import Page
+from skyledger.release.trace.tracer import connect_tracer
 from skyledger.specs.pipeline import ExternalInputSpec
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
@@ -41,7 +42,7 @@ async def test_stores_find_the_readers_of_a_file_by_path_or_digest(cluster: Simu
     assert (
         trace.images[0].result["external_inputs"]["flat"]["sha256"] == hashlib.sha256(b"flat-1").hexdigest()
     )
-    usages = build_prov_document(trace, ["image"])["used"].values()
+    usages = build_prov_document(trace, tracer.pipelines[0])["used"].values()
     assert sum(usage.get("prov:role") == "flat" for usage in usages) == len(expected)
 
     trace = await tracer.trace_file(hashlib.sha256(b"stars").hexdigest(), Page(limit=3))

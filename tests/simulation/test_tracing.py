@@ -17,7 +17,8 @@ from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.release.export import export_release
-from skyledger.release.trace.tracer import Page, connect_tracer, find_object_campaign
+from skyledger.release.trace.source import Page
+from skyledger.release.trace.tracer import connect_tracer, find_object_campaign
 from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError, SkyledgerError
 from tests.simulation.cluster import SimulatedCluster

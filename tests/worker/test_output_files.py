@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from astropy.table import Table
 
-from skyledger.formats.table_leaves import count_leaf_rows
+from skyledger.formats.table_leaves import count_leaf_rows, index_returned_objects
 from skyledger.system import limits
 from skyledger.worker import output_files
 from skyledger.worker.failures import ProcessError
@@ -123,9 +123,14 @@ def test_only_rows_in_the_patch_need_memory_for_encoding(
 
 def test_dependent_table_keeps_the_rows_of_objects_in_the_patch():
     catalog = pa.table({"ra": [45.0, 225.0], "dec": [60.0, -60.0]})
-    assert count_leaf_rows(catalog, catalog, 0, 0) == 1
-    assert count_leaf_rows(pa.table({"catalog_row": [0, 1, 0, 1, 1]}), catalog, 0, 0) == 2
-    assert count_leaf_rows(pa.table({"flux": [1.0]}), catalog, 0, 0) == 0
+    assert count_leaf_rows(catalog, None, 0, 0) == 1
+    assert (
+        count_leaf_rows(
+            pa.table({"catalog_row": [0, 1, 0, 1, 1]}), index_returned_objects(catalog, 0, 0), 0, 0
+        )
+        == 2
+    )
+    assert count_leaf_rows(pa.table({"flux": [1.0]}), None, 0, 0) == 0
 
 
 @pytest.mark.slow

@@ -268,10 +268,16 @@ def _format_progress(progress: Progress) -> str:
 def _format_summary(summary: ReleaseSummary) -> str:
     reused = f", {summary.reused_job_count:,} reused" if summary.reused_job_count else ""
     name = f"a CANDIDATE, not a release, of {summary.campaign}" if summary.is_candidate else summary.campaign
+    job_counts = summary.job_counts or {"image": summary.image_job_count, "patch": summary.patch_job_count}
+    jobs = ", ".join(f"{count:,} {stage} jobs" for stage, count in job_counts.items())
     lines = [
-        f"{name}: {summary.image_job_count:,} image jobs, "
-        f"{summary.patch_job_count:,} patch jobs, {summary.excluded_job_count:,} excluded{reused}",
+        f"{name}: {jobs}, {summary.excluded_job_count:,} excluded{reused}",
+        *(
+            f"{count:,} {stage} jobs ran again, because their first results were no longer stored"
+            for stage, count in (summary.rerun_job_counts or {}).items()
+        ),
         summary.describe_missing_shards(),
+        summary.describe_lone_site(),
         f"Catalog of {format_catalog_rows(summary.catalog_row_count, summary.dropped_row_count)}",
         *describe_row_accounts(summary.row_accounts or {}),
         f"Root digest {summary.root_digest}",

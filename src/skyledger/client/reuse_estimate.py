@@ -279,7 +279,7 @@ class _Estimator:
         site, stage = self._owners[block], self._plan.graph.get_stage_name(block)
         spec = self._plan.pipeline.stages[stage]
         obstacle, condition = None, "their records, which were unreachable, still hold"
-        if spec.is_synthetic and self._reuse.get_origin(origin.campaign, origin.version).pipeline.has_records:
+        if spec.is_builtin and self._reuse.get_origin(origin.campaign, origin.version).pipeline.has_records:
             obstacle = ""
         elif use := origin.use:
             self.needed_uses[site, stage].setdefault(use.digest_key, replace(use, stage=stage))

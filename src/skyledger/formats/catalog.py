@@ -45,11 +45,11 @@ def encode_leaf(table: pa.Table, patch: int, order: int, id_column: str = "objec
     for name in ("ra", "dec"):
         if name not in names:
             raise ValueError(f"catalog has no {name!r} column; its columns are {names}")
-    validate_column_names(names, (*ADDED_COLUMNS, id_column))
+    validate_column_names(names, (INDEX_COLUMN, id_column, "patch"))
     table, cells, rows = locate_rows(table, patch, order)
     first_id = int(patch) * OBJECTS_PER_PATCH
-    keys = {INDEX_COLUMN: cells[rows], id_column: np.arange(first_id, first_id + len(rows))}
-    return build_leaf(convert_durations(table), rows, patch, keys)
+    ids = convert_to_arrow(np.arange(first_id, first_id + len(rows)))
+    return build_leaf(convert_durations(table), rows, patch, cells[rows], (id_column, ids))
 
 
 def locate_rows(table: pa.Table, patch: int, order: int) -> tuple[pa.Table, IntArray, IntArray]:
@@ -71,17 +71,31 @@ def compute_row_cells(table: pa.Table) -> tuple[pa.Table, NDArray[np.int64]]:
     return table, compute_cells(ra, dec, INDEX_ORDER)
 
 
-def build_leaf(table: pa.Table, rows: IntArray, patch: int, keys: dict[str, IntArray]) -> Leaf:
-    """Encode these `rows` of `table`, after the columns `keys` and `patch`."""
+def build_leaf(
+    table: pa.Table, rows: IntArray, patch: int, cells: IntArray, id_column: tuple[str, pa.Array]
+) -> Leaf:
+    """Encode these `rows` of `table`, after their `cells`, the named column of their ids, and `patch`."""
     if not len(rows):
         return Leaf(b"", 0, 0, table.num_rows)
-    added = keys | {"patch": np.full(len(rows), patch, np.int64)}
+    added = [convert_to_arrow(cells), id_column[1], convert_to_arrow(np.full(len(rows), patch, np.int64))]
     try:
-        columns = [*map(convert_to_arrow, added.values()), *take_rows(table, rows).columns]
-        leaf = pa.Table.from_arrays(columns, [*added, *table.schema.names])
-        metadata = _encode_column_metadata(table.schema)
-        schema_id = xxhash.xxh3_64_intdigest(bytes(leaf.schema.serialize()) + metadata) >> 1
-        return Leaf(_write_parquet(leaf, metadata), len(rows), schema_id, table.num_rows - len(rows))
+        columns = [*added, *take_rows(table, rows).columns]
+    except pa.ArrowNotImplementedError as error:
+        raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
+    leaf = pa.Table.from_arrays(columns, [INDEX_COLUMN, id_column[0], "patch", *table.schema.names])
+    return _encode_leaf_rows(leaf, table.schema, table.num_rows - len(rows))
+
+
+def encode_rows_as_leaf(table: pa.Table) -> Leaf:
+    """Encode all rows of `table`, in their order and with no added column."""
+    return _encode_leaf_rows(pa.Table.from_arrays(table.columns, table.schema.names), table.schema, 0)
+
+
+def _encode_leaf_rows(rows: pa.Table, described_schema: pa.Schema, dropped_row_count: int) -> Leaf:
+    metadata = _encode_column_metadata(described_schema)
+    schema_id = xxhash.xxh3_64_intdigest(bytes(rows.schema.serialize()) + metadata) >> 1
+    try:
+        return Leaf(_write_parquet(rows, metadata), rows.num_rows, schema_id, dropped_row_count)
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
 
@@ -93,6 +107,11 @@ def rewrite_leaf(leaf: pa.Table) -> bytes:
 
 def decode_table(contents: Buffer) -> pa.Table:
     return pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False).read(use_threads=False)
+
+
+def decode_described_table(contents: Buffer) -> pa.Table:
+    """Like `decode_table`, with the field metadata of `read_leaf_schema`."""
+    return pa.Table.from_arrays(decode_table(contents).columns, schema=read_leaf_schema(contents))
 
 
 def read_leaf_schema(contents: Buffer) -> pa.Schema:

@@ -89,10 +89,13 @@ def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
     return rewrite_leaf(pa.Table.from_arrays(columns, schema=pa.schema(fields)))
 
 
-def unify_schemas(schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, int]) -> pa.Schema:
+def unify_schemas(
+    schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, int], noun: str = "patch"
+) -> pa.Schema:
     """Return a schema that holds any value of `schemas`, which are by patch. Raises `ValueError`.
 
     `large_columns` has a patch for each column that may have integers beyond `MAX_EXACT_INTEGER`.
+    An error calls these keys `noun`.
     """
     fields: dict[str, pa.Field] = {}
     sources: dict[str, tuple[int, pa.Field]] = {}  # The last leaf that changed each of `fields`.
@@ -105,11 +108,11 @@ def unify_schemas(schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, 
                 converted_names.add(field.name)
             if (promoted := _promote_fields(other, field, field.name in large_columns)) is None:
                 cause = (
-                    f"patch {other_patch} has column {format_column(source)}, "
-                    f"but patch {patch} has {format_column(field)}"
+                    f"{noun} {other_patch} has column {format_column(source)}, "
+                    f"but {noun} {patch} has {format_column(field)}"
                 )
                 if _promote_fields(other, field, has_large_integers=False) is not None:
-                    cause += f", and patch {large_columns[field.name]} may have "
+                    cause += f", and {noun} {large_columns[field.name]} may have "
                     cause += (
                         "times outside the years 1678 to 2261"
                         if pa.types.is_temporal(field.type)

@@ -84,5 +84,9 @@ def read_records(manifest: Manifest, jobs: Sequence[int]) -> list[JobRecord]:
                 pack = packs[row[format_pack_column(kind)]] if row[f"{name}_size"] else None
                 outputs[name] = OutputRecord(digest, row[f"{name}_size"], pack, row[f"{name}_offset"])
         fields = {name: row[name] for name in JobRecord.__struct_fields__ if name in row}
+        tables = [
+            name for name in manifest.header.outputs if f"{name}_schema_id" in row and name != "catalog"
+        ]
+        fields["table_row_counts"] = {name: row[f"{name}_row_count"] for name in tables} or None
         records.append(JobRecord(outputs=outputs, external_inputs=read_external_files(row) or None, **fields))
     return records

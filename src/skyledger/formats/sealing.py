@@ -25,7 +25,7 @@ from skyledger.formats.rows_header import (
     get_string_key,
     has_shared_input,
 )
-from skyledger.formats.software import select_named_records
+from skyledger.formats.software import MAX_SEALED_USES, count_uses, select_named_records
 from skyledger.formats.table_summaries import build_summary_columns
 from skyledger.formats.usage import summarize_usage
 from skyledger.protocol.codec import serialize_jobs
@@ -104,6 +104,10 @@ def build_manifest(
         reused_blocks=tuple(sorted({origin[:2] for origin in origins.values()})),
         record_count=len(records),
         usage=summarize_usage(table, kinds),
+        software_uses=uses if len(uses := count_uses(table, records)) <= MAX_SEALED_USES else None,
+        table_row_counts=tuple(
+            int(convert_to_numpy(table[f"{name}_row_count"], np.int64).sum()) for name in merged.table_leaves
+        ),
     )
     return seal, contents
 

@@ -8,13 +8,14 @@ import pyarrow as pa
 from skyledger.formats.columns import decode_optional_strings, decode_strings, get_null_mask
 from skyledger.formats.reused_rows import REUSED_FROM, factorize_versions
 from skyledger.plan.arrays import IntArray, sort_unique
-from skyledger.protocol.files import FileRef
+from skyledger.protocol.files import FileRef, SealedUse
 from skyledger.protocol.software import SoftwareUse
 from skyledger.specs.pipeline import UNRECORDED_ENVIRONMENT
 
 DIGEST_COLUMN = "environment_digest"
 USE_COLUMNS = (DIGEST_COLUMN, "exclusion_reason", "pipeline_version", REUSED_FROM, "worker")
 NO_USE = -1
+MAX_SEALED_USES = 4  # Every registry keeps each seal in memory.
 
 
 def factorize_uses(
@@ -43,6 +44,16 @@ def factorize_uses(
     indexes = np.full(len(table), NO_USE, np.int64)
     indexes[rows] = inverse
     return uses, indexes
+
+
+def count_uses(table: pa.Table, records: Iterable[FileRef]) -> tuple[SealedUse, ...]:
+    """The arguments are those of `factorize_uses`."""
+    uses, indexes = factorize_uses(table, records, "", "")
+    job_counts = np.bincount(indexes[indexes != NO_USE]).tolist()
+    return tuple(
+        SealedUse(use.reused_from, use.version, use.digest, use.record, use.worker, job_count)
+        for use, job_count in zip(uses, job_counts, strict=True)
+    )
 
 
 def select_named_records(table: pa.Table, records: Sequence[FileRef]) -> list[FileRef]:

@@ -167,7 +167,7 @@ Batch: TypeAlias = JobBatch[Any]
 
 @dataclass(slots=True, eq=False)
 class ImageBatch(JobBatch[ImageJob]):
-    _COLUMN_NAMES = (*_IMAGE_COLUMNS, "row")
+    _COLUMN_NAMES = (*_IMAGE_COLUMNS, "row", "reading_patches")
 
     exposure_id: NDArray[Any]  # int64 or str.
     detector: NDArray[np.int16]
@@ -184,6 +184,9 @@ class ImageBatch(JobBatch[ImageJob]):
     external_input_specs: Mapping[str, ExternalInputSpec] = field(default_factory=dict)
     stage_name: str = "image"
     inputs: BatchInputs = NO_INPUTS
+    # For the worker, if the stage has tables: the list of the patches that read each image, and their order.
+    reading_patches: NDArray[np.object_] | None = None
+    patch_order: int = 0
 
     def __len__(self) -> int:
         return len(self.detector)

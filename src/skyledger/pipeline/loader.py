@@ -20,6 +20,7 @@ from skyledger.software.context import Context, build_roots
 from skyledger.software.digests import FileHasher
 from skyledger.specs.pipeline import (
     CONTAINER_DIGEST,
+    GATHERING_MODULE,
     SYNTHETIC_MODULE,
     AllowedPipeline,
     PipelineSpec,
@@ -135,7 +136,7 @@ def check_permission(name: str, config: StageSpec, allowed: Sequence[AllowedPipe
         packages = [entry for entry in allowed if isinstance(entry, str)]
         # With `external_inputs`, the synthetic pipeline would disclose the digests of the site's files.
         if not config.external_inputs:
-            packages.append(SYNTHETIC_MODULE)
+            packages += [SYNTHETIC_MODULE, GATHERING_MODULE]
         is_allowed = any(f"{config.module_name}.".startswith(f"{package}.") for package in packages)
     else:
         is_allowed = config.command in allowed

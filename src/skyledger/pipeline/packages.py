@@ -8,7 +8,7 @@ from skyledger.specs.pipeline import PipelineSpec
 
 def find_installed_packages(spec: PipelineSpec, directory: Path | None) -> list[Path]:
     """Return the directory, or the one file, of each function's top-level package outside `directory`."""
-    names = {stage.module_name for stage in spec.stages.values() if not (stage.command or stage.is_synthetic)}
+    names = {stage.module_name for stage in spec.stages.values() if not (stage.command or stage.is_builtin)}
     paths = (_locate_package(name.partition(".")[0]) for name in names)
     return sorted(
         {path for path in paths if path and path.parent.resolve() != (directory and directory.resolve())}

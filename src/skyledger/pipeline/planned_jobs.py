@@ -11,6 +11,7 @@ from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.images import convert_to_ra_dec
+from skyledger.plan.overlaps import list_overlapped_patches
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.specs.pipeline import PipelineSpec
 
@@ -39,6 +40,9 @@ def build_planned_batch(
     if keys.detector is not None:
         fields |= vars(expander.describe_images(rows, keys.detector))
         row = RowColumn(plan.rows, rows, keys.detector.astype(np.int16, copy=False))
+        if pipeline.stages[stage_name].tables:
+            patches = list_overlapped_patches(plan, rows, keys.detector)
+            fields |= {"reading_patches": np.fromiter(patches, object), "patch_order": plan.patch_order}
         return ImageBatch(row=row, detector_names=plan.camera.names_by_number, **fields)
     fields |= keys.describe_keys(plan)
     fields["ra"], fields["dec"] = convert_to_ra_dec(plan.exposures.compute_axes(rows)[2])

@@ -36,7 +36,7 @@ _NODE_LOG_START = re.compile(rb'\Z|\{"time": "[^"]+", "level": "\w+", "node": ')
 
 def record_submitted_files(spec: PipelineSpec, directory: Path) -> bytes:
     """Blocks. Return `PipelineSpec.submitted_files`."""
-    if all(stage.is_synthetic for stage in spec.stages.values()):
+    if all(stage.is_builtin for stage in spec.stages.values()):
         return b""
     roots = build_roots(directory, {}, find_installed_packages(spec, directory))
     own_roots = {label: root for label, root in roots.items() if is_own_name(label)}
@@ -52,7 +52,7 @@ class _DirectoryWalk:
     """It is breadth-first, so that a large tree of data does not displace the code beside it."""
 
     def __init__(self, spec: PipelineSpec, roots: dict[str, str]) -> None:
-        stages = [stage for stage in spec.stages.values() if not stage.is_synthetic]
+        stages = [stage for stage in spec.stages.values() if not stage.is_builtin]
         # Nothing else identifies the files of an unobserved stage, so only the operator can exempt one.
         unobserved_stages = [stage for stage in stages if not stage.is_observable]
         self._is_exhaustive = bool(unobserved_stages)

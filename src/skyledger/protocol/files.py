@@ -91,6 +91,17 @@ class BlockUsage(Message, frozen=True):
     peak_memories_mib: Histogram
 
 
+class SealedUse(Message, frozen=True):
+    """The jobs of a block that have one `SoftwareUse`."""
+
+    reused_from: str | None
+    version: str
+    digest: str
+    record: FileRef | None
+    worker: str
+    job_count: int
+
+
 class Seal(Message, frozen=True):
     """A block's manifest, with the totals that the control plane needs without reading it."""
 
@@ -109,6 +120,9 @@ class Seal(Message, frozen=True):
     reused_blocks: Annotated[tuple[tuple[str, int], ...], AddedIn(2)] = ()
     record_count: Annotated[int, AddedIn(5)] = 0  # The software records that the manifest names (R18).
     usage: Annotated[BlockUsage | None, AddedIn(5)] = None
+    # With these two, publication need not read the manifest. None if it has over `MAX_SEALED_USES` uses.
+    software_uses: Annotated[tuple[SealedUse, ...] | None, AddedIn(5)] = None
+    table_row_counts: Annotated[tuple[int, ...], AddedIn(5)] = ()  # For each of the stage's `tables`.
 
     @property
     def reused_job_count(self) -> int:

@@ -113,7 +113,7 @@ class ExpectedBlock(Message, frozen=True):
     owner: str
     epoch: int
     manifest_digest: bytes
-    is_counted: bool  # True only for the first audited shard that reads the block, which checks its jobs.
+    is_counted: bool  # True only in the one audit that checks the block's jobs and outputs.
 
 
 class ShardAudit(Message, frozen=True):
@@ -122,7 +122,7 @@ class ShardAudit(Message, frozen=True):
     campaign: str
     plan_digest: bytes
     shard: int
-    blocks: dict[int, ExpectedBlock]  # The shard's patch block and its inputs.
+    blocks: dict[int, ExpectedBlock]  # The blocks of all stages at the shard, and their inputs.
     # By stage: each valid `reused_from` and `pipeline_version`.
     pipeline_versions: dict[str, list[tuple[str | None, str]]]
     collection_settings: bytes  # `CollectionSettings`, as JSON.
@@ -135,15 +135,22 @@ class AuditRequest(Message, frozen=True):
     blocks: list[AcceptedBlock]  # The ledger's records of `audit.blocks`.
 
 
+class StageTotal(NamedTuple):
+    """Of some blocks of one stage."""
+
+    stage: str
+    job_count: int
+    run_job_count: int  # Neither excluded, reused nor adopted.
+    key_hash: int  # See `release.audit.job_keys`.
+
+
 class AuditResult(msgspec.Struct, array_like=True):
     """What was read back. Each field of a release's result is the sum of those of its shards."""
 
     problems: list[str] = []
     leaves: list[tuple[str, bytes]] = []  # A table, and records like those of `LeafIndex`.
     blocks_with_exclusions: list[int] = []
-    image_job_count: int = 0
-    image_key_residue: int = 0  # See `release.audit.manifests.compute_key_residue`.
-    patch_job_count: int = 0
+    stage_totals: list[StageTotal] = []
     patch_input_count: int = 0
     excluded_job_count: int = 0
     reused_job_count: int = 0

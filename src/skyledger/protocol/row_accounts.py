@@ -7,6 +7,7 @@ class RowAccount(msgspec.Struct, frozen=True, kw_only=True):
     """The counts of one table that is trimmed by its own positions."""
 
     row_count: int = 0  # Published.
+    unlocated_count: int = 0  # Without a position. They are published apart, in TABLE_unlocated.
     # Returned outside the job's patch, once for each job that returned it. The next six add up to it.
     dropped_count: int = 0
     matched_count: int = 0  # Another patch publishes a row at that position.

@@ -45,15 +45,16 @@ class JobRecord(Message, frozen=True):
     finished_at: float
     pipeline_version: str
     outputs: dict[str, OutputRecord]  # Empty for an excluded job.
-    input_count: int | None = None  # `input_count` and the next three fields are set only for a patch job.
+    input_count: int | None = None  # This and `input_digest` are set if the stage has inputs.
     input_digest: bytes | None = None
-    catalog_row_count: int | None = None
+    catalog_row_count: int | None = None  # This and `dropped_row_count` are set if it has the catalog.
     dropped_row_count: int | None = None  # Also None if it was not counted.
     duration_s: float | None = None  # `duration_s` and `peak_memory_mib` are None if not measured.
     peak_memory_mib: int | None = None
     external_inputs: dict[str, ExternalFile] | None = None
     reused_from: str | None = None  # The campaign that ran the job; None if the job was not reused.
     environment_digest: str | None = None  # None if the job did not run, or its rows precede version 3.
+    table_row_counts: dict[str, int] | None = None  # For each of the stage's `tables`, if it has any.
 
 
 class SelectedRows(Message, frozen=True):

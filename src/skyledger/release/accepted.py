@@ -1,5 +1,6 @@
 """A campaign's accepted manifests, as the ledger names them and the stores hold them."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 
 from skyledger.ledger.results import ResultTotals
@@ -9,7 +10,6 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import Release
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
-from skyledger.specs.stages import Dimension
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import run_pipelined
 from skyledger.system.errors import SkyledgerError
@@ -59,20 +59,26 @@ def build_summary(records: CampaignRecords, plan: Plan) -> layout.ReleaseSummary
     """Return the release's counts as the plan and the ledger give them."""
     release, results = get_release(records), ResultTotals()
     seals = {block: seal for block, seal, _ in list_accepted_blocks(records)}
+    job_counts, run_job_counts = Counter[str](), Counter[str]()
     for block, seal in seals.items():
-        results.add_seal(seal, plan.graph.get_stage(block))
-    return layout.ReleaseSummary(
+        results.add_seal(seal, stage := plan.graph.get_stage(block))
+        job_counts[stage.name] += plan.graph.job_counts[block]
+        own_job_count = sum(item.job_count for item in seal.version_counts if item.reused_from is None)
+        run_job_counts[stage.name] += own_job_count - seal.excluded_job_count
+    summary = layout.ReleaseSummary(
         format=layout.choose_format(release.version, release.documents),
         campaign=records.spec.name,
         root_digest=release.root_digest.hex(),
         plan_digest=records.spec.plan.digest.hex(),
         exposure_count=plan.exposure_count,
-        image_job_count=plan.graph.count_jobs(seals, Dimension.DETECTOR),
-        patch_job_count=plan.graph.count_jobs(seals, Dimension.PATCH),
+        image_job_count=0,
+        patch_job_count=0,
         excluded_job_count=results.excluded_job_count,
         output_row_count=results.output_row_count,
         catalog_row_count=results.catalog_row_count,
-    ).with_version_2_counts(results.dropped_row_count, results.reused_job_count)
+    ).with_stage_counts(plan.graph, job_counts, run_job_counts)
+    summary = summary.with_required_site_count(records.spec.required_site_count)
+    return summary.with_version_2_counts(results.dropped_row_count, results.reused_job_count)
 
 
 async def read_manifests(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[bytes]:

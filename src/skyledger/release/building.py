@@ -2,7 +2,11 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from typing import Any
+
+from msgspec.structs import replace
 
 from skyledger.ledger.results import count_results_by_version
 from skyledger.net.rpc import RpcError
@@ -21,7 +25,6 @@ from skyledger.release.collection.model import (
     CollectionSettings,
     encode_leaf_index,
     format_index_paths,
-    list_table_names,
 )
 from skyledger.release.collection.schemas import choose_schema
 from skyledger.release.environments import SoftwareReport, build_software_report, check_findings
@@ -32,8 +35,11 @@ from skyledger.release.ownership import build_ownership
 from skyledger.release.partitioned_index import TemporaryFileError
 from skyledger.release.reasons import check_sealed_reasons
 from skyledger.store.client import StoreClient
-from skyledger.system.concurrency import gather_pair
 from skyledger.system.errors import ReleaseRefusedError
+
+# An export archives the outputs of a detector or exposure stage that would be this many small files.
+MIN_ARCHIVED_JOBS = 20_000
+MAX_ARCHIVED_BYTES_PER_JOB = 64 << 10
 
 
 async def build_release(stores: StoreClient, request: BuildRequest) -> PublishReply:
@@ -43,18 +49,28 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
         with _collect_refusals() as continue_after_refusal:
             with continue_after_refusal():
                 _check_versions(records)
-            with continue_after_refusal():
-                await _check_external_inputs(stores, request)
-            software, findings = await build_software_report(stores, request)
-            with continue_after_refusal():
-                check_findings(findings, request)
             encoded_plan = await _read_encoded_plan(stores, request)
-            with continue_after_refusal():
-                await check_sealed_reasons(stores, request, encoded_plan)
-            with continue_after_refusal():
-                accounts = await account_for_rows(stores, request, encoded_plan)
-            mixtures = [finding.text for finding in findings if finding.kind == FindingKind.CONFLICT]
-            contents = await build_documents(stores, request, records.spec.name, software, mixtures)
+            plan = await asyncio.to_thread(decode_plan, encoded_plan)
+            # Each is a pass over the stores. Their refusals are reported in this order.
+            async with _start_tasks(
+                _check_external_inputs(stores, request, plan),
+                build_software_report(stores, request),
+                check_sealed_reasons(stores, request, encoded_plan),
+                account_for_rows(stores, request, plan),
+                build_catalog_documents(stores, request, plan, records.spec.name),
+            ) as (inputs_task, software_task, reasons_task, accounts_task, catalog_task):
+                with continue_after_refusal():
+                    await inputs_task
+                software, findings = await software_task
+                with continue_after_refusal():
+                    check_findings(findings, request)
+                with continue_after_refusal():
+                    await reasons_task
+                with continue_after_refusal():
+                    accounts = await accounts_task
+                mixtures = [finding.text for finding in findings if finding.kind == FindingKind.CONFLICT]
+                contents = await asyncio.to_thread(encode_history_documents, records, software, mixtures)
+                contents |= await catalog_task
         contents[layout.ROW_ACCOUNTS_PATH] = layout.encode_json(accounts)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
@@ -73,18 +89,16 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
     return PublishReply(release=release, row_accounts=accounts)
 
 
-async def build_documents(
-    stores: StoreClient,
-    request: BuildRequest,
-    collection_name: str,
-    software: SoftwareReport,
-    software_mixtures: Sequence[str] = (),
-) -> dict[str, bytes]:
-    history_documents, catalog_documents = await gather_pair(
-        asyncio.to_thread(_encode_history_documents, request.records, software_mixtures),
-        _build_catalog_documents(stores, request, collection_name),
-    )
-    return history_documents | catalog_documents | {layout.SOFTWARE_PATH: layout.encode_json(software)}
+@contextlib.asynccontextmanager
+async def _start_tasks(*coroutines: Coroutine[None, None, Any]) -> AsyncIterator[list[asyncio.Task[Any]]]:
+    """Unlike in a task group, a failure cancels nothing until the body has awaited it."""
+    tasks = list(map(asyncio.create_task, coroutines))
+    try:
+        yield tasks
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def describe_release(records: CampaignRecords, contents: dict[str, bytes]) -> Release:
@@ -127,9 +141,9 @@ def _check_versions(records: CampaignRecords) -> None:
             raise ReleaseRefusedError([reason], is_permanent=True)
 
 
-async def _check_external_inputs(stores: StoreClient, request: BuildRequest) -> None:
+async def _check_external_inputs(stores: StoreClient, request: BuildRequest, plan: Plan) -> None:
     async def load_expander() -> PlanExpander:
-        return PlanExpander(await _read_plan(stores, request))
+        return PlanExpander(plan)
 
     records, pipelines = request.records, request.records.list_pipelines()
     if names := list_input_names(pipelines):
@@ -140,33 +154,35 @@ async def _check_external_inputs(stores: StoreClient, request: BuildRequest) -> 
             raise ReleaseRefusedError([str(describe_file_conflict(cause))], is_permanent=True)
 
 
-def _encode_history_documents(records: CampaignRecords, software_mixtures: Sequence[str]) -> dict[str, bytes]:
+def encode_history_documents(
+    records: CampaignRecords, software: SoftwareReport, software_mixtures: Sequence[str] = ()
+) -> dict[str, bytes]:
     return {
         layout.OWNERSHIP_PATH: layout.encode_json(build_ownership(records)),
         layout.OPERATIONS_PATH: layout.encode_json(build_operations(records, software_mixtures)),
+        layout.SOFTWARE_PATH: layout.encode_json(software),
     }
 
 
-async def _build_catalog_documents(
-    stores: StoreClient, request: BuildRequest, collection_name: str
+async def build_catalog_documents(
+    stores: StoreClient, request: BuildRequest, plan: Plan, collection_name: str
 ) -> dict[str, bytes]:
     """Return the documents under index/. Everything that needs the rows derives from them later."""
-    stage = request.records.spec.pipeline.catalog_stage
-    tables = list_table_names(stage)
-    blocks = list_accepted_blocks(request.records) if tables else []
-    plan, indexes = await gather_pair(
-        _read_plan(stores, request), index_tables(stores, blocks, request.stale_sites)
-    )
+    records = request.records
+    pipeline, table_stages = records.spec.pipeline, records.spec.pipeline.list_table_stages()
+    indexes = await index_tables(stores, records, request.stale_sites)
+    flat_tables = tuple(name for name, stage in table_stages.items() if pipeline.is_flat_table(stage, name))
 
     def encode_documents() -> dict[str, bytes]:
         documents, converted_tables = {}, []
         with _collect_refusals() as continue_after_refusal:
-            for name in tables:
+            for name, parts in indexes.items():
                 with continue_after_refusal():
-                    parts = [index[name] for index in indexes]
+                    stage, is_flat = table_stages[name], name in flat_tables
+                    stage_key = "patch" if pipeline.is_shorthand else f"stages.{stage.gathers or stage.name}"
                     samples = [sample for part in parts for sample in part.schemas]
-                    schema, is_converted = choose_schema(name, samples)
-                    if is_converted or any(part.has_earlier_encoding for part in parts):
+                    schema, is_converted = choose_schema(name, samples, stage_key, is_flat=is_flat)
+                    if not is_flat and (is_converted or any(part.has_earlier_encoding for part in parts)):
                         converted_tables.append(name)
                     schema_path, leaves_path = format_index_paths(name)
                     documents[schema_path] = hats.encode_schema(schema)
@@ -177,23 +193,47 @@ async def _build_catalog_documents(
             patch_order=plan.patch_order,
             margin_arcsec=plan.catalog_margin_arcsec,
             max_partition_bytes=int(plan.catalog_partition_mib * 2**20),
-            tables=tables,
+            tables=tuple(name for name in table_stages if name not in flat_tables),
             converted_tables=tuple(converted_tables),
-            output_suffixes={
-                name: "." + (stage.get_file_name(name).partition(".")[2] or "bin")
-                for name in stage.publish
-                if name not in tables
-            },
             has_uniform_statistics=True,
             has_empty_margins=True,
             has_plain_encoding=True,
+            flat_tables=flat_tables,
         )
-        return documents | {SETTINGS_PATH: layout.encode_json(settings)}
+        return documents | {SETTINGS_PATH: layout.encode_json(_arrange_outputs(settings, records))}
 
     return await asyncio.to_thread(encode_documents)
 
 
-async def _read_plan(stores: StoreClient, request: BuildRequest) -> Plan:
+def _arrange_outputs(settings: CollectionSettings, records: CampaignRecords) -> CollectionSettings:
+    """Add the settings that locate the published outputs besides the tables."""
+    pipeline, graph = records.spec.pipeline, records.spec.graph
+    table_stages = {name: stage.name for name, stage in pipeline.list_table_stages().items()}
+    suffixes: dict[str, dict[str, str]] = {}
+    for stage, spec in pipeline.stages.items():
+        for name in spec.publish:
+            if table_stages.get(name) != stage:
+                suffix = "." + (spec.get_file_name(name).partition(".")[2] or "bin")
+                suffixes.setdefault(stage, {})[name] = suffix
+    if pipeline.is_shorthand:
+        return replace(settings, output_suffixes=next(iter(suffixes.values()), {}))
+    job_counts, byte_counts = Counter[str](), Counter[str]()
+    for block, seal, _ in list_accepted_blocks(records):
+        if not (dimension := graph.get_dimension(block)).has_patch and dimension.key_columns:
+            job_counts[graph.get_stage_name(block)] += graph.job_counts[block]
+            byte_counts[graph.get_stage_name(block)] += seal.published_bytes
+    archived_stages = tuple(
+        stage
+        for stage in suffixes
+        if job_counts[stage] >= MIN_ARCHIVED_JOBS
+        and byte_counts[stage] < job_counts[stage] * MAX_ARCHIVED_BYTES_PER_JOB
+    )
+    return replace(
+        settings, table_stages=table_stages, stage_outputs=suffixes, archived_stages=archived_stages
+    )
+
+
+async def read_plan(stores: StoreClient, request: BuildRequest) -> Plan:
     return await asyncio.to_thread(decode_plan, await _read_encoded_plan(stores, request))
 
 

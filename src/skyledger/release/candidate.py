@@ -3,6 +3,7 @@
 The caller's process derives it from the ledger's records. Nothing of it is stored or committed (P4).
 """
 
+import asyncio
 import math
 from typing import NamedTuple
 
@@ -18,7 +19,12 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.release import BuildRequest, CandidateSelection, SkyCone
 from skyledger.release import layout
 from skyledger.release.accepted import get_release
-from skyledger.release.building import build_documents, describe_release
+from skyledger.release.building import (
+    build_catalog_documents,
+    describe_release,
+    encode_history_documents,
+    read_plan,
+)
 from skyledger.release.environments import build_software_report
 from skyledger.system.errors import SkyledgerError
 
@@ -51,9 +57,10 @@ async def load_release_root(
     )
     request = BuildRequest(records, stale_sites, is_check_only=True)
     software, _ = await build_software_report(client.stores, request)
-    documents = await build_documents(
-        client.stores, request, layout.format_candidate_name(records.spec.name), software
-    )
+    plan = await read_plan(client.stores, request)
+    name = layout.format_candidate_name(records.spec.name)
+    documents = await build_catalog_documents(client.stores, request, plan, name)
+    documents |= await asyncio.to_thread(encode_history_documents, records, software)
     documents[layout.CANDIDATE_PATH] = layout.encode_json(extent)
     return ReleaseRoot(replace(records, release=describe_release(records, documents)), documents, stale_sites)
 
@@ -61,7 +68,11 @@ async def load_release_root(
 def _select_shards(records: CampaignRecords, cone: SkyCone | None) -> layout.CandidateExtent:
     graph = records.spec.graph
     selected = _find_cone_shards(graph, cone) if cone else range(graph.shard_count)
-    shards = [shard for shard in selected if records.blocks[shard].seal]
+    shards = [
+        shard
+        for shard in selected
+        if all(records.blocks[block].seal for block in layout.list_shard_blocks(graph, shard))
+    ]
     if not selected:
         raise SkyledgerError(f"campaign {records.spec.name} has no shard in the cone")
     if not shards:

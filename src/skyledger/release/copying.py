@@ -13,6 +13,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
 from skyledger.release.accepted import BATCH_BYTES, read_manifests
+from skyledger.release.archives import ArchivePart, read_archive_part, split_archives
 from skyledger.release.collection.directory import DerivationResult, DerivationTask, run_derivation_task
 from skyledger.release.collection.model import Collection
 from skyledger.release.exclusions import ExclusionEncoder
@@ -30,7 +31,7 @@ ClientOpener = Callable[[], AbstractAsyncContextManager[OperatorClient]]
 
 class BatchLines(NamedTuple):
     checksums: bytes
-    exclusions: bytes
+    exclusions: dict[int, bytes]  # By block.
 
 
 def get_block_bytes(accepted: AcceptedBlock) -> int:
@@ -68,8 +69,9 @@ class Exporter:
 
     async def _copy_batch(self, stores: StoreClient, blocks: list[AcceptedBlock]) -> BatchLines:
         checksums: dict[str, bytes] = {}
-        exclusions = []
+        exclusions = {}
         outputs_by_holders: dict[tuple[str, ...], list[PublishedOutput]] = {}
+        archive_parts: list[tuple[ArchivePart, tuple[str, ...]]] = []  # With the block's holders.
         archive_hashes: dict[str, hashlib._Hash] = {}
 
         def write_manifests(manifests: list[bytes]) -> None:
@@ -79,31 +81,38 @@ class Exporter:
                 self.staging.write_file(path, contents)
                 checksums[path] = seal.manifest.digest
                 if seal.excluded_job_count:
-                    exclusions.append(self.exclusion_encoder.encode_lines(Manifest(contents), stage))
-                if stage.has_catalog:
-                    outputs = layout.list_published_outputs(Manifest(contents), self.collection.settings)
+                    exclusions[block] = self.exclusion_encoder.encode_lines(Manifest(contents), stage)
+                if self.collection.settings.has_published_outputs(stage):
+                    manifest, settings = Manifest(contents), self.collection.settings
+                    outputs = layout.list_published_outputs(manifest, stage, settings)
                     outputs_by_holders.setdefault(holders, []).extend(outputs)
-                    checksums.update((self._locate_output(output)[0], output.digest) for output in outputs)
+                    checksums.update((item.locate_file(self.collection)[0], item.digest) for item in outputs)
+                    archive_parts.extend(
+                        (part, holders) for part in split_archives(manifest, stage, settings)
+                    )
+
+        def append_to_archive(path: str, contents: Buffer) -> None:
+            self.staging.write_file(path, contents, append=True)
+            archive_hashes.setdefault(path, hashlib.sha256()).update(contents)
+            checksums[path] = archive_hashes[path].digest()
 
         def write_outputs(outputs: list[PublishedOutput], values: list[Buffer]) -> None:
             archives: dict[str, list[Buffer]] = {}
             for output, value in zip(outputs, values, strict=True):
-                path, offset = self._locate_output(output)
+                path, offset = output.locate_file(self.collection)
                 if offset is None:
                     self.staging.write_file(path, value)
                 else:
                     archives.setdefault(path, []).append(value)
             for path, leaves in archives.items():
-                contents = b"".join(leaves)
-                self.staging.write_file(path, contents, append=True)
-                archive_hashes.setdefault(path, hashlib.sha256()).update(contents)
-                checksums[path] = archive_hashes[path].digest()
+                append_to_archive(path, b"".join(leaves))
 
         await asyncio.to_thread(write_manifests, await read_manifests(stores, blocks))
         for holders, outputs in outputs_by_holders.items():
             for batch in split_batches(outputs, BATCH_BYTES, lambda output: output.size):
                 await asyncio.to_thread(write_outputs, batch, await read_outputs(stores, batch, holders))
-        return BatchLines(layout.encode_checksums(checksums.items()), b"".join(exclusions))
-
-    def _locate_output(self, output: PublishedOutput) -> tuple[str, int | None]:
-        return self.collection.locate_output(output.name, output.patch)
+        for part, holders in archive_parts:
+            await asyncio.to_thread(
+                append_to_archive, part.path, await read_archive_part(stores, part, holders)
+            )
+        return BatchLines(layout.encode_checksums(checksums.items()), exclusions)

@@ -5,14 +5,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
-import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.formats.manifest import Manifest
-from skyledger.formats.software import NO_USE, USE_COLUMNS, factorize_uses
-from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
+from skyledger.formats.software import USE_COLUMNS, count_uses
+from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef, SealedUse
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.release import LIST_ENVIRONMENTS, AcceptedBlock, BuildRequest, UseTotal
 from skyledger.protocol.software import (
@@ -93,11 +91,15 @@ class UseCounter:
         ]
 
 
-def count_uses(manifest: Manifest, table: pa.Table, stage: str) -> list[UseTotal]:
-    header = manifest.header
-    uses, indexes = factorize_uses(table, manifest.records, header.site, stage)
-    job_counts = np.bincount(indexes[indexes != NO_USE]).tolist()
-    return [UseTotal(use, count, [header.block]) for use, count in zip(uses, job_counts, strict=True)]
+def list_use_totals(uses: Iterable[SealedUse], site: str, stage: str, block: int) -> list[UseTotal]:
+    return [
+        UseTotal(
+            SoftwareUse(site, stage, use.reused_from, use.version, use.digest, use.record, use.worker),
+            use.job_count,
+            [block],
+        )
+        for use in uses
+    ]
 
 
 async def list_environments(stores: StoreClient, blocks: Sequence[AcceptedBlock]) -> list[UseTotal]:
@@ -106,22 +108,31 @@ async def list_environments(stores: StoreClient, blocks: Sequence[AcceptedBlock]
     def sum_uses(manifests: list[bytes]) -> list[UseTotal]:
         counter = UseCounter()
         for manifest in map(Manifest, manifests):
-            counter.add_totals(count_uses(manifest, manifest.read_all_columns(USE_COLUMNS), ""))
+            uses = count_uses(manifest.read_all_columns(USE_COLUMNS), manifest.records)
+            counter.add_totals(list_use_totals(uses, manifest.header.site, "", manifest.header.block))
         return counter.list_totals()
 
     return await asyncio.to_thread(sum_uses, await read_manifests(stores, blocks))
 
 
 async def scan_uses(stores: StoreClient, records: CampaignRecords, stale_sites: list[str]) -> list[UseTotal]:
-    """Return the uses of the campaign's accepted blocks."""
+    """Return the uses of the campaign's accepted blocks. Only a manifest whose seal lacks them is read."""
     blocks_by_stage, counter = defaultdict(list), UseCounter()
-    for accepted in list_accepted_blocks(records):
-        blocks_by_stage[records.spec.graph.get_stage_name(accepted.block)].append(accepted)
+
+    def add_sealed_uses() -> None:
+        owners = {record.block: record.owner for record in records.blocks}
+        for accepted in list_accepted_blocks(records):
+            stage, uses = records.spec.graph.get_stage_name(accepted.block), accepted.seal.software_uses
+            if uses is None:
+                blocks_by_stage[stage].append(accepted)
+            else:
+                counter.add_totals(list_use_totals(uses, owners[accepted.block], stage, accepted.block))
 
     async def scan_stage(stage: str, blocks: list[AcceptedBlock]) -> None:
         for totals in await scan_manifests(stores, LIST_ENVIRONMENTS, blocks, stale_sites):
             counter.add_totals(total._replace(use=replace(total.use, stage=stage)) for total in totals)
 
+    await asyncio.to_thread(add_sealed_uses)
     await gather_results(scan_stage(*item) for item in blocks_by_stage.items())
     return counter.list_totals()
 

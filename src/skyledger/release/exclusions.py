@@ -28,6 +28,7 @@ class ExclusionEncoder:
     def __init__(self, operations: Operations, camera: Camera | None = None) -> None:
         """Without `camera`, detectors keep their numbers, as in an export before version 5."""
         self._labels = camera.labels_by_number if camera else {}
+        self._names_stage = not operations.pipelines[0].is_shorthand
         self._requests: dict[int, list[tuple[BitMap, str]]] = {}  # Operators' jobs and reasons, by block.
         for entry in operations.audit_log:
             if entry.action == ExcludeJobs.__struct_config__.tag:
@@ -42,6 +43,8 @@ class ExclusionEncoder:
         reasons = {job: row["reason"] for job, row in zip(jobs, rows, strict=True)}
         operator_jobs = select_operator_exclusions(reasons, requests)
         for job, row in zip(jobs, rows, strict=True):
+            if self._names_stage:
+                row["stage"] = stage.name
             origin = "policy" if row["reason"].startswith(POLICY_REASON_PREFIX) else "pipeline"
             row["excluded_by"] = "operator" if job in operator_jobs else origin
             name_detector(row, self._labels)

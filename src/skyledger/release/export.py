@@ -121,15 +121,19 @@ async def _write_files(
     blocks: list[AcceptedBlock],
     record_files: list[FileRef],
 ) -> None:
-    """The stages are copied separately, so that the collection is derived while image manifests arrive."""
+    """The stages are copied separately, so that the collection is derived while other manifests arrive."""
     collection = exporter.collection
     leaf_cost = sum(table.scan_cost for table in collection.tables.values())
     cost = sum(map(get_block_bytes, blocks)) + leaf_cost
     process_count = min(count_cores(), MAX_PROCESS_COUNT, cost // MIN_COST_PER_PROCESS)
 
-    async def copy_stages(*, has_catalog: bool) -> list[BatchLines]:
-        stage = [accepted for accepted in blocks if exporter.graph.is_shard(accepted.block) == has_catalog]
-        stage_cost = max(sum(map(get_block_bytes, stage)), leaf_cost if has_catalog else 0)
+    def is_table_block(accepted: AcceptedBlock) -> bool:
+        stage = exporter.graph.get_stage(accepted.block)
+        return stage.has_catalog or bool(collection.settings.list_stage_tables(stage))
+
+    async def copy_stages(*, has_tables: bool) -> list[BatchLines]:
+        stage = [accepted for accepted in blocks if is_table_block(accepted) == has_tables]
+        stage_cost = max(sum(map(get_block_bytes, stage)), leaf_cost if has_tables else 0)
         share_count = min(process_count, MAX_COPYING_PROCESSES, stage_cost // MIN_BYTES_PER_SHARE)
         if share_count < 2 or not exporter.open_client:
             return await exporter.copy_blocks(stores, stage)
@@ -139,7 +143,7 @@ async def _write_files(
         return list(chain(*await gather_results(calls)))
 
     async def write_collection() -> tuple[list[BatchLines], dict[str, bytes]]:
-        lines = await copy_stages(has_catalog=True)
+        lines = await copy_stages(has_tables=True)
         tasks = await asyncio.to_thread(list_derivation_tasks, collection, process_count or 1)
         results = await gather_results(pool.run_task(Exporter.derive_files, task) for task in tasks)
         return lines, await asyncio.to_thread(
@@ -148,7 +152,7 @@ async def _write_files(
 
     with contextlib.closing(ProcessPool(exporter, process_count)) as pool:
         (catalog_lines, checksums), other_lines = await gather_pair(
-            write_collection(), copy_stages(has_catalog=False)
+            write_collection(), copy_stages(has_tables=False)
         )
     for batch in split_batches(record_files, READ_BATCH_BYTES, lambda file: file.size):
         for file, contents in zip(
@@ -180,10 +184,11 @@ def _write_documents(
         staging.write_file(path, contents)
         return layout.encode_checksums([(path, hashlib.sha256(contents).digest())])
 
+    exclusions = {block: lines for batch in batches for block, lines in batch.exclusions.items()}
     lines = [
         *(write_document(path, contents) for path, contents in documents.items()),
         *(batch.checksums for batch in batches),
         layout.encode_checksums(sorted(derived_checksums.items())),
-        write_document(layout.EXCLUSIONS_PATH, b"".join(batch.exclusions for batch in batches)),
+        write_document(layout.EXCLUSIONS_PATH, b"".join(exclusions[block] for block in sorted(exclusions))),
     ]
     staging.write_file(layout.CHECKSUMS_PATH, b"".join(lines))

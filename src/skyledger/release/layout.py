@@ -13,8 +13,8 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.release import SkyCone
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.release import hats
-from skyledger.release.collection.model import INDEX_PREFIX, CollectionSettings
-from skyledger.specs.stages import Stage
+from skyledger.release.collection.model import INDEX_PREFIX, Collection, CollectionSettings
+from skyledger.specs.stages import Dimension, Stage
 
 VERSION = 5
 FORMATS = {version: f"skyledger.release.v{version}" for version in range(1, VERSION + 1)}
@@ -52,6 +52,10 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
     row_accounts: dict[str, RowAccount] | msgspec.UnsetType = msgspec.UNSET
     accepted_shard_count: int | msgspec.UnsetType = msgspec.UNSET
     unaccepted_shard_count: int | msgspec.UnsetType = msgspec.UNSET
+    # By stage, from version 5. The second has each stage with `repeats`, and omits the jobs that it adopted.
+    job_counts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    rerun_job_counts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    required_site_count: int | msgspec.UnsetType = msgspec.UNSET  # Repeats operations.json, from version 5.
 
     @property
     def is_candidate(self) -> bool:
@@ -76,10 +80,41 @@ class ReleaseSummary(msgspec.Struct, frozen=True, kw_only=True):
             f"{selected_count:,} selected shards, which were not yet accepted. Their sky appears empty."
         )
 
+    def describe_lone_site(self) -> str:
+        """Return a sentence if no second site had to hold the results (R25.5)."""
+        text = "One site alone computed and kept these results: no second site had to hold a copy."
+        return text if self.required_site_count == 1 else ""
+
+    def with_required_site_count(self, count: int) -> Self:
+        return msgspec.structs.replace(
+            self, required_site_count=count if self.version >= 5 else msgspec.UNSET
+        )
+
     def with_version_2_counts(self, dropped_row_count: int | None, reused_job_count: int) -> Self:
         counts = {"dropped_row_count": dropped_row_count, "reused_job_count": reused_job_count}
         return msgspec.structs.replace(
             self, **(dict.fromkeys(counts, msgspec.UNSET) if self.format == FORMATS[1] else counts)
+        )
+
+    def with_stage_counts(
+        self, graph: BlockGraph, job_counts: Mapping[str, int], run_job_counts: Mapping[str, int]
+    ) -> Self:
+        """`run_job_counts` omits excluded, reused and adopted jobs. Both are by stage, and default to 0."""
+
+        def count_jobs(dimension: Dimension) -> int:
+            return sum(job_counts.get(item.name, 0) for item in graph.stages if item.dimension is dimension)
+
+        counts = {
+            "job_counts": {item.name: job_counts.get(item.name, 0) for item in graph.stages},
+            "rerun_job_counts": {
+                item.name: run_job_counts.get(item.name, 0) for item in graph.stages if item.repeats
+            },
+        }
+        return msgspec.structs.replace(
+            self,
+            image_job_count=count_jobs(Dimension.DETECTOR),
+            patch_job_count=count_jobs(Dimension.PATCH),
+            **(counts if self.version >= 5 else dict.fromkeys(counts, msgspec.UNSET)),
         )
 
     def with_document_counts(self, documents: Mapping[str, bytes]) -> Self:
@@ -106,18 +141,31 @@ class CandidateExtent(msgspec.Struct, frozen=True):
     shards: list[int]
 
     def list_blocks(self, graph: BlockGraph) -> list[int]:
-        """Return the shards and their inputs, which R5 accepts no later, in ascending order."""
+        """Return the shards' blocks and all that those derive from, which R5 accepts no later. Ascending."""
         shards = set(self.shards).intersection(range(graph.shard_count))
-        return sorted(shards.union(*(graph.inputs[shard] for shard in shards)))
+        blocks = {block for shard in shards for block in list_shard_blocks(graph, shard)}
+        pending = blocks.copy()
+        while pending := {source for block in pending for source in graph.all_inputs[block]} - blocks:
+            blocks |= pending
+        return sorted(blocks)
 
 
 class PublishedOutput(NamedTuple):
     name: str
-    patch: int
+    patch: int | None  # Set for a leaf, which an archive may hold in place of `path`.
     path: str
     digest: bytes
     size: int
     pack_range: tuple[FileRef, int, int] | None  # None if `size` is 0.
+
+    def locate_file(self, collection: Collection) -> tuple[str, int | None]:
+        """Return the file of an export that holds it, and its offset if that is an archive."""
+        return (self.path, None) if self.patch is None else collection.locate_leaf(self.name, self.patch)
+
+
+def list_shard_blocks(graph: BlockGraph, shard: int) -> list[int]:
+    """Return the shard's block of each patch and patch-band stage."""
+    return [graph.stage_blocks[stage.name][shard] for stage in graph.stages if stage.dimension.has_patch]
 
 
 def format_candidate_name(campaign: str) -> str:
@@ -175,22 +223,27 @@ def format_manifest_path(block: int, stage: Stage) -> str:
     return f"provenance/{_PROVENANCE_DIRECTORIES.get(stage.name, stage.name)}/block-{block:07}.parquet"
 
 
-def list_published_outputs(manifest: Manifest, settings: CollectionSettings) -> list[PublishedOutput]:
-    """Return the files that a patch block contributes. Excluded jobs and empty tables have none."""
-    names = [name for name, kind in manifest.header.outputs.items() if kind == FileKind.PUBLISHED]
-    if not names:
+def list_published_outputs(
+    manifest: Manifest, stage: Stage, settings: CollectionSettings
+) -> list[PublishedOutput]:
+    """Return a block's outputs, except `list_archive_paths`. Excluded jobs and empty tables have none."""
+    archived, tables = settings.list_archive_paths(stage, 0), settings.list_stage_tables(stage)
+    published = (name for name, kind in manifest.header.outputs.items() if kind == FileKind.PUBLISHED)
+    if not (names := [name for name in published if name not in archived]):
         return []
-    patches = manifest.read_columns(["patch"])["patch"].to_pylist()
+    key_columns = stage.dimension.key_columns
+    keys = manifest.read_columns(key_columns).to_pylist() if key_columns else [{}]
     locations = manifest.read_locations(names)
     outputs = []
     for name, columns in locations.outputs.items():
-        for job in np.flatnonzero(
-            columns.size if name in settings.tables else ~locations.is_excluded
-        ).tolist():
-            path = settings.format_output_path(name, patches[job])
+        for job in np.flatnonzero(columns.size if name in tables else ~locations.is_excluded).tolist():
+            if name in tables:
+                path = settings.format_output_path(name, patch := keys[job]["patch"])
+            else:
+                path, patch = settings.format_job_output_path(stage, name, keys[job]), None
             size = int(columns.size[job])
             pack_range = locations.get_range(name, job) if size else None
             outputs.append(
-                PublishedOutput(name, patches[job], path, columns.sha256[job].tobytes(), size, pack_range)
+                PublishedOutput(name, patch, path, columns.sha256[job].tobytes(), size, pack_range)
             )
     return outputs

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterable, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +16,15 @@ from skyledger.formats.table_summaries import read_large_integer_columns
 from skyledger.net.rpc import Method, ReplyT
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.release import INDEX_LEAVES, AcceptedBlock, LeafIndex, SchemaSample
-from skyledger.release.accepted import BATCH_BYTES, group_by_holders, read_manifests
+from skyledger.release.accepted import BATCH_BYTES, group_by_holders, list_accepted_blocks, read_manifests
 from skyledger.release.collection.model import LEAF_DTYPE
 from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.specs.stages import Stage
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
 
 INDEX_TIMEOUT_S = 120.0
@@ -34,11 +38,29 @@ class _SampleLeaf(NamedTuple):
 
 
 async def index_tables(
-    stores: StoreClient, blocks: Sequence[AcceptedBlock], stale_sites: list[str]
-) -> list[dict[str, LeafIndex]]:
-    """Return the parts of each table's index, in any order."""
-    blocks = [accepted for accepted in blocks if accepted.seal.published_bytes]
-    return await scan_manifests(stores, INDEX_LEAVES, blocks, stale_sites)
+    stores: StoreClient, records: CampaignRecords, stale_sites: list[str]
+) -> dict[str, list[LeafIndex]]:
+    """Return the parts of each table's index, in any order. It reads no block without a published row."""
+    pipeline, graph, blocks = records.spec.pipeline, records.spec.graph, list_accepted_blocks(records)
+    table_stages = pipeline.list_table_stages()
+    parts: dict[str, list[LeafIndex]] = {name: [] for name in table_stages}
+
+    async def index_stage(stage: Stage) -> None:
+        names = [name for name, owner in table_stages.items() if owner == stage]
+        is_published = [name in names for name in pipeline.stages[stage.name].tables]
+        selected = [
+            accepted
+            for accepted in blocks
+            if accepted.block in graph.stage_blocks[stage.name]
+            and accepted.seal.published_bytes
+            and (stage.has_catalog or any(compress(accepted.seal.table_row_counts, is_published)))
+        ]
+        for reply in await scan_manifests(stores, INDEX_LEAVES, selected, stale_sites):
+            for name in names:
+                parts[name].append(reply[name])
+
+    await gather_results(map(index_stage, dict.fromkeys(table_stages.values())))
+    return parts
 
 
 async def scan_manifests(
@@ -128,11 +150,12 @@ async def _read_leaf(stores: StoreClient, leaf: _SampleLeaf) -> Buffer:
 
 
 def list_leaves(manifest: Manifest, table: str) -> tuple[Records, IntArray]:
-    """Return the records of a patch block's leaves, and their jobs."""
-    columns = manifest.read_columns(["patch", f"{table}_row_count", f"{table}_size"]).columns
+    """Return the records of a block's leaves, and their jobs. A job's index replaces a missing `patch`."""
     records = np.empty(manifest.job_count, LEAF_DTYPE)
-    records["block"] = manifest.header.block
-    for name, column in zip(("patch", "row_count", "size"), columns, strict=True):
+    records["block"], records["patch"] = manifest.header.block, np.arange(manifest.job_count)
+    fields = {f"{table}_row_count": "row_count", f"{table}_size": "size"}
+    fields |= {"patch": "patch"} if "patch" in manifest.file.schema.names else {}
+    for name, column in zip(fields.values(), manifest.read_columns(list(fields)).columns, strict=True):
         records[name] = convert_to_numpy(column, np.int64)
     jobs = np.flatnonzero(records["size"] | records["row_count"])
     return records[jobs], jobs
@@ -140,7 +163,7 @@ def list_leaves(manifest: Manifest, table: str) -> tuple[Records, IntArray]:
 
 def merge_leaf_records(parts: Iterable[bytes]) -> Records:
     records = np.frombuffer(b"".join(parts), LEAF_DTYPE)
-    return records.take(records["patch"].argsort(kind="stable"))
+    return records.take(np.lexsort((records["patch"], records["block"])))
 
 
 def list_tables(manifest: Manifest) -> list[str]:
@@ -161,7 +184,7 @@ async def _read_schemas(
     for leaf in sorted(leaves):
         schema = read_leaf_schema(await _read_leaf(stores, leaf))
         columns = tuple(map(format_column, schema))
-        id_column = schema.names[1]  # It tells dependent leaves from independent ones.
+        id_column = "".join(schema.names[1:2])  # It tells dependent leaves from independent ones.
         renamed_columns = {(id_column, format_column(field)) for field in rename_object_positions(schema)}
         if len(samples) < 2 or not known_columns.issuperset(renamed_columns):
             patches = {name: large_columns.get(name, large_columns.get(None)) for name in schema.names}

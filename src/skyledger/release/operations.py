@@ -13,8 +13,10 @@ from skyledger.plan.plan import Plan
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import AuditRecord
 from skyledger.protocol.operator import CampaignRecords
+from skyledger.protocol.records import REQUIRED_SITE_COUNT
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.specs.reuse import ReuseSpec, StageName
+from skyledger.specs.reuse import ReuseSpec
+from skyledger.specs.stages import Stage
 from skyledger.system.json_values import spell_non_finite_floats
 
 
@@ -40,6 +42,7 @@ class Operations(msgspec.Struct, frozen=True, omit_defaults=True):
     audit_log: list[LogEntry]
     reuse: ReuseSpec | None = None
     allowed_software_mixtures: list[str] = []  # The refusals that `--allow-mixed-software` overrode.
+    required_site_count: int = REQUIRED_SITE_COUNT  # 1 for a lone site (R25.5).
 
 
 def build_operations(records: CampaignRecords, software_mixtures: Sequence[str] = ()) -> Operations:
@@ -50,16 +53,22 @@ def build_operations(records: CampaignRecords, software_mixtures: Sequence[str] 
         origins = (replace(origin, pipeline=redact_pipeline(origin.pipeline)) for origin in reuse.origins)
         reuse = replace(reuse, origins=tuple(origins))
     return Operations(
-        spell_non_finite_floats(pipelines), audit_log, spell_non_finite_floats(reuse), list(software_mixtures)
+        spell_non_finite_floats(pipelines),
+        audit_log,
+        spell_non_finite_floats(reuse),
+        list(software_mixtures),
+        records.spec.required_site_count,
     )
 
 
-def list_valid_versions(operations: Operations, stage: StageName) -> list[tuple[str | None, str]]:
+def list_valid_versions(operations: Operations, stage: Stage, campaign: str) -> list[tuple[str | None, str]]:
     """Return each `reused_from` and `pipeline_version` that a job of `stage` may have."""
-    versions: list[tuple[str | None, str]] = [(None, pipeline.version) for pipeline in operations.pipelines]
+    origins = [None, campaign] if stage.repeats else [None]  # An adopted job names its own campaign.
+    versions = [(origin, pipeline.version) for origin in origins for pipeline in operations.pipelines]
     if operations.reuse:
         for pipeline in operations.pipelines:
-            versions += operations.reuse.list_reusable_versions(pipeline, stage)
+            for name in filter(None, (stage.name, stage.repeats)):
+                versions += operations.reuse.list_reusable_versions(pipeline, name)
     return list(dict.fromkeys(versions))
 
 

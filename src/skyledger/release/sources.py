@@ -9,6 +9,7 @@ from typing import Protocol
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
+from skyledger.release.archives import ArchivePart, read_archive_part
 from skyledger.release.collection.directory import read_file_ranges
 from skyledger.release.collection.model import Collection
 from skyledger.release.layout import PublishedOutput
@@ -21,6 +22,8 @@ class ReleaseSource(Protocol):
     async def read_manifest(self, block: int) -> Buffer: ...
 
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]: ...
+
+    async def read_archive_part(self, block: int, part: ArchivePart) -> Buffer: ...
 
 
 class StoreSource:
@@ -37,12 +40,16 @@ class StoreSource:
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:
         return await read_outputs(self._stores, outputs, self._blocks[block].holders)
 
+    async def read_archive_part(self, block: int, part: ArchivePart) -> Buffer:
+        return await read_archive_part(self._stores, part, self._blocks[block].holders)
+
 
 class DirectorySource:
-    """Checks only the digests of archived leaves. It collects the others, for a caller that hashes files."""
+    """Checks only the digests of archived outputs. It collects the others, for a caller that hashes files."""
 
     def __init__(self, directory: Path, graph: BlockGraph, collection: Collection) -> None:
         self.expected_checksums: dict[str, bytes] = {}
+        self.archive_sizes: dict[str, int] = {}  # By path, for the result of `split_archives`.
         self._directory = directory
         self._graph = graph
         self._collection = collection
@@ -52,7 +59,7 @@ class DirectorySource:
         return (self._directory / path).read_bytes()
 
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:
-        ranges = [(*self._collection.locate_output(item.name, item.patch), item.size) for item in outputs]
+        ranges = [(*item.locate_file(self._collection), item.size) for item in outputs]
         values = read_file_ranges(self._directory, ranges)
         for output, (path, offset, _), value in zip(outputs, ranges, values, strict=True):
             if offset is None:
@@ -60,6 +67,12 @@ class DirectorySource:
             else:
                 _check_digests([output._replace(path=f"the leaf of patch {output.patch} in {path}")], [value])
         return values
+
+    async def read_archive_part(self, block: int, part: ArchivePart) -> Buffer:
+        self.archive_sizes[part.path] = int(part.columns.size.sum())
+        (contents,) = read_file_ranges(self._directory, [(part.path, part.offset, int(part.offsets[-1]))])
+        part.check_digests(contents)
+        return contents
 
 
 async def read_outputs(

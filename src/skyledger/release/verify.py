@@ -120,10 +120,12 @@ def _audit_files(
     costs = {audit.shard: sum(graph.job_counts[block] for block in audit.blocks) for audit in audits}
     collection, task_count = auditor.collection, process_count * _AUDIT_TASKS_PER_PROCESS
     batches = split_batches(audits, sum(costs.values()) // task_count, lambda audit: costs[audit.shard])
-    for results, output_checksums in executor.map(
+    archive_sizes: dict[str, int] = {}
+    for results, output_checksums, sizes in executor.map(
         functools.partial(_verify_shards, directory, collection), batches
     ):
         expected |= output_checksums
+        archive_sizes |= sizes
         for result in results:
             auditor.add_result(result)
     auditor.check_totals()
@@ -145,9 +147,10 @@ def _audit_files(
     if conflict := find_exported_conflict(directory / layout.PLAN_PATH, paths, pipelines, executor):
         raise VerificationError(conflict)
     for table in collection.tables.values():
-        for path, size in table.list_archive_sizes().items():  # The audit has hashed each leaf in it.
-            check_value(f"the size of {path}", (directory / path).stat().st_size, size)
-            expected[path] = checksums[path]
+        archive_sizes |= table.list_archive_sizes()
+    for path, size in archive_sizes.items():  # The audit has hashed each output in it.
+        check_value(f"the size of {path}", (directory / path).stat().st_size, size)
+        expected[path] = checksums[path]
     tasks = list_derivation_tasks(collection, process_count)
     derivations = executor.map(functools.partial(_derive_files, directory, collection), tasks)
     expected |= finish_derivation(
@@ -189,13 +192,13 @@ def _select_metadata(directory: Path, table: Table, footers: Sequence[tuple[str,
 
 def _verify_shards(
     directory: Path, collection: Collection, audits: list[ShardAudit]
-) -> tuple[list[AuditResult], dict[str, bytes]]:
-    """Return the results, and the digests that the manifests give for the published outputs."""
+) -> tuple[list[AuditResult], dict[str, bytes], dict[str, int]]:
+    """Return the results, and what the manifests give as the outputs' digests and the archives' sizes."""
     expander = PlanExpander(decode_plan((directory / layout.PLAN_PATH).read_bytes()))
     source = DirectorySource(directory, expander.plan.graph, collection)
     with asyncio.Runner() as runner:
         results = [runner.run(verify_shard(source, expander, audit)) for audit in audits]
-    return results, source.expected_checksums
+    return results, source.expected_checksums, source.archive_sizes
 
 
 def _hash_exclusions(

@@ -94,12 +94,14 @@ async def verify_stored_release(
     def build_task(shard: int) -> StoreTask[AuditRequest]:
         audit = auditor.describe_shard(shard)
         request = AuditRequest(audit, spec.plan, [blocks[block] for block in audit.blocks])
-        return StoreTask(request, blocks[shard], _estimate_cost(request.blocks))
+        counted_block = next(block for block, item in audit.blocks.items() if item.is_counted)
+        return StoreTask(request, blocks[counted_block], _estimate_cost(request.blocks))
 
     progress.shard_count = sum(map(plan.graph.is_shard, blocks))
     try:
         check_root_digest(checksums, summary, root_digest)
         auditor = ReleaseAuditor(summary, plan, checksums, documents)
+        progress.shard_count = len(auditor.shards)
         tasks = map(build_task, auditor.shards)
         await run_store_tasks(
             client.stores,

@@ -11,7 +11,7 @@ from typing import Annotated, Any, NamedTuple
 from msgspec import Meta
 from msgspec.structs import replace
 
-from skyledger.specs.stages import SHORTHAND_STAGES, Stage, check_stage_table
+from skyledger.specs.stages import SHORTHAND_STAGES, Dimension, Stage, check_stage_table
 from skyledger.specs.stored import AddedIn, StoredMap
 
 AllowedPipeline = str | tuple[str, ...]  # A module or a package, or a whole command.
@@ -100,8 +100,12 @@ class StageSpec(StoredMap, frozen=True):
         return self.module_name == GATHERING_MODULE
 
     @property
+    def is_builtin(self) -> bool:
+        return self.is_synthetic or self.is_gathering
+
+    @property
     def is_observable(self) -> bool:
-        return self.observe and not (self.in_worker or self.is_synthetic or self.is_gathering)
+        return self.observe and not (self.in_worker or self.is_builtin)
 
     @property
     def returned_outputs(self) -> tuple[str, ...]:
@@ -269,6 +273,20 @@ class PipelineSpec(StoredMap, frozen=True):
             source: tuple(item.output for item in inputs if item.stage == source)
             for source in self.get_stage(stage_name).sources
         }
+
+    def list_table_stages(self) -> dict[str, Stage]:
+        """Return the stage that publishes each of the release's tables. The main catalog is first."""
+        gathered, tables = {stage.gathers for stage in self.stage_table}, {}
+        for stage in sorted(self.stage_table, key=lambda stage: not stage.has_catalog):
+            spec = self.stages[stage.name]
+            for name in (*["catalog"] * stage.has_catalog, *spec.tables):
+                if name in spec.publish and (stage.name not in gathered or name not in spec.returned_outputs):
+                    tables[name] = stage
+        return tables
+
+    def is_flat_table(self, stage: Stage, name: str) -> bool:
+        """Whether an item of `list_table_stages` is not partitioned by position."""
+        return stage.dimension is not Dimension.PATCH or name not in self.stages[stage.name].returned_outputs
 
     def list_files(self) -> list[str]:
         return [*self.files, *(path for stage in self.stages.values() for path in stage.files)]

@@ -114,7 +114,7 @@ class ReuseSpec(StoredMap, frozen=True):
         is_strict, version = pipeline.code_digest_version >= 3, origin.pipeline.version
         settings, earlier = (_encode_settings(item, stage, is_strict) for item in (pipeline, origin.pipeline))
         spec, earlier_spec = pipeline.stages[stage], origin.pipeline.stages[stage]
-        if spec.reuse_environments or (origin.pipeline.has_records and not spec.is_synthetic):
+        if spec.reuse_environments or (origin.pipeline.has_records and not spec.is_builtin):
             del settings["environment"]  # Each row's digest decides (R18).
         differences = [name for name in settings if settings[name] != earlier[name]]
         # A job may have seen another's state. Results of isolated jobs remain valid when the key is added.

@@ -135,7 +135,7 @@ class CompletionBuffer:
         if self.record:
             return self.record.digest
         has_run = lease.grant.exclusion_reason is None
-        return SYNTHETIC_DIGEST if has_run and lease.stage_spec.is_synthetic else ""
+        return SYNTHETIC_DIGEST if has_run and lease.stage_spec.is_builtin else ""
 
     def _merge_outcomes(self) -> Outcomes:
         parts = list(chain.from_iterable(self._parts.values()))
@@ -147,7 +147,7 @@ class CompletionBuffer:
         columns["peak_memory_mib"] = np.repeat([part.results.peak_memory_mib for part in parts], row_counts)
         merged = _concatenate_results([part.results for part in parts], columns["job"])
         lease = next(iter(self._parts))
-        if lease.stage.has_catalog:
+        if lease.stage.has_catalog or lease.stage_spec.tables:
             leaves = [merged.leaves.get(row, LeafSummary()) for row in range(self.row_count)]
             names = ("catalog_row_count", "catalog_schema_id", "dropped_row_count")
             columns.update(zip(names, np.array([leaf[: len(names)] for leaf in leaves]).T, strict=True))

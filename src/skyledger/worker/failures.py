@@ -3,6 +3,7 @@
 import traceback
 
 from skyledger.config.redaction import redact_secret_variables, truncate_unredacted_text
+from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
 from skyledger.protocol.work import MAX_FAILURE_MESSAGE_LENGTH
 from skyledger.system.errors import InfrastructureError as InfrastructureError
 from skyledger.system.text import truncate_text
@@ -48,3 +49,8 @@ def format_failure(error: object) -> str:
     if len(details) > (max_length := MAX_FAILURE_MESSAGE_LENGTH - len(cause) - 1):
         details = TRUNCATION_MARK + details[len(TRUNCATION_MARK) - max_length :]
     return truncate_text(f"{cause}\n{details}".rstrip(), MAX_FAILURE_MESSAGE_LENGTH)
+
+
+def check_value_size(byte_count: int) -> None:
+    if byte_count > MAX_OUTPUT_BYTES:
+        raise ValueError(f"got {byte_count} bytes; the limit is {MAX_OUTPUT_BYTES}")

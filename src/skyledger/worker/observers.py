@@ -108,7 +108,7 @@ def build_observers(
     """Blocks. Raises `InputError`."""
     observers = {}
     for name, config in pipeline.spec.stages.items():
-        if not config.is_synthetic:
+        if not config.is_builtin:
             observers[name] = observer = StageObserver(pipeline, name, directory, variable_key)
             if observer.unobserved_cause and not config.environment:
                 logger.warning(

@@ -40,7 +40,7 @@ def read_output_file(
             raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
         if size == config.max_file_bytes + 1:  # The writer has ignored the error of `RLIMIT_FSIZE`.
             raise ValueError(f"the file exceeds max_file_bytes = {config.max_file_bytes}")
-        if has_catalog and name in (CATALOG_OUTPUT, *config.tables):
+        if name in config.tables or (has_catalog and name == CATALOG_OUTPUT):
             types = resolve_column_types(config, name)
             if check_table_size and is_larger_when_decoded(path, MAX_IN_PROCESS_TABLE_BYTES):
                 return _read_in_subprocess(path, types, check_table_size)

@@ -25,7 +25,7 @@ def summarize_table(
     """`cone` contains the patch's images. It is None if the table is not trimmed by its own positions."""
     large_columns = list_large_integer_columns(table) if leaf.row_count else ()
     if cone is None or not table.num_rows:
-        return TableSummary(large_integer_columns=large_columns, position_sample=b"")
+        return TableSummary(leaf.dropped_row_count, large_integer_columns=large_columns, position_sample=b"")
     fault = PositionFault.NONE if leaf.row_count else find_position_fault(table, *cone)
     sample = encode_sample(compute_row_cells(table)[1], patch, order)
     return TableSummary(leaf.dropped_row_count, hash_positions(table), fault, large_columns, sample)

@@ -13,20 +13,17 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.config.redaction import redact_job_text
-from skyledger.formats.catalog import CATALOG_OUTPUT, encode_leaf
+from skyledger.formats.catalog import CATALOG_OUTPUT, Leaf
 from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES, TableSummary
-from skyledger.formats.table_leaves import count_leaf_rows, encode_table_leaf
 from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
-from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.pipeline.jobs import Batch
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.software.records import Record
-from skyledger.specs.pipeline import REFERENCE_COLUMN, StageSpec
+from skyledger.specs.pipeline import StageSpec
 from skyledger.system.text import format_type_name
-from skyledger.worker.failures import OutputError, ProcessError, format_failure
-from skyledger.worker.positions import summarize_table
-from skyledger.worker.processes.output_memory import MIN_CHECKED_BYTES
+from skyledger.worker.failures import OutputError, ProcessError, check_value_size, format_failure
+from skyledger.worker.tables import TableEncoder
 
 _SIZE = struct.Struct("q")
 
@@ -97,7 +94,7 @@ class ResultConverter:
     def convert_job_results(self, indexes: IntArray, returned: Sequence[Any]) -> Results:
         """Convert what each call of a `function` returned or raised."""
         results = Results(indexes)
-        no_outputs = dict.fromkeys(self.config.outputs, b"")
+        no_outputs = dict.fromkeys(self.config.returned_outputs, b"")
         rows = list(returned)
         for row, value in enumerate(rows):
             if type(value) is dict and value.keys() == no_outputs.keys():
@@ -137,65 +134,47 @@ class ResultConverter:
     def _find_name_error(self, outputs: object) -> OutputError | None:
         if not isinstance(outputs, Mapping):
             actual = format_type_name(outputs)
-        elif outputs.keys() != set(self.config.outputs):
+        elif outputs.keys() != set(self.config.returned_outputs):
             actual = f"the outputs {list(outputs)}"
         else:
             return None
-        return OutputError(f"the function returned {actual}; expected a dict of {list(self.config.outputs)}")
+        expected = list(self.config.returned_outputs)
+        return OutputError(f"the function returned {actual}; expected a dict of {expected}")
 
     def _convert_outputs(self, results: Results, columns: Mapping[str, Any]) -> None:
         tables, row_count, is_patch = {}, len(results.indexes), isinstance(self.batch, PatchBatch)
-        for name in self.config.outputs:
+        for name in self.config.returned_outputs:
             _validate_column(name, columns[name], row_count)
-            if is_patch and (name == CATALOG_OUTPUT or name in self.config.tables):
+            if name in self.config.tables or (is_patch and name == CATALOG_OUTPUT):
                 tables[name] = _convert_to_list(columns[name])
             else:
                 results.outputs[name] = _convert_column(results, name, columns[name])
         if tables:
             leaves = [self._encode_leaves(results, row, tables) for row in range(row_count)]
-            for name in tables:
+            for name in dict.fromkeys([*tables, *self.config.tables]):
                 results.outputs[name] = join_values([job_leaves.get(name, b"") for job_leaves in leaves])
 
     def _encode_leaves(self, results: Results, row: int, tables: dict[str, list[Any]]) -> dict[str, bytes]:
         """Return one job's leaves by output name, or none if the job has an error."""
-        assert isinstance(self.batch, PatchBatch)
         if row in results.failures or row in results.exclusions:
             return {}
-        index = results.indexes.item(row)
-        patch, order, name = self.batch.patch.item(index), self.batch.order, CATALOG_OUTPUT
-        cone = self.batch.ra[index], self.batch.dec[index], self.batch.input_radius_deg
+        encoder = TableEncoder(self.batch, results.indexes.item(row), self.config, self.check_leaf_size)
         try:
-            catalog = self._cast_table(name, tables[name][row])
-            self._check_leaf(catalog, catalog, patch, order)
-            leaves = {name: encode_leaf(catalog, patch, order)}
-            check_value_size(len(leaves[name].contents))
-            summaries = [summarize_table(catalog, leaves[name], patch, order, cone)]
-            for name in self.config.tables:
-                table = self._cast_table(name, tables[name][row])
-                self._check_leaf(table, catalog, patch, order)
-                leaves[name] = encode_table_leaf(table, catalog, patch, order)
-                check_value_size(len(leaves[name].contents))
-                table_cone = None if REFERENCE_COLUMN in table.schema.names else cone
-                summaries.append(summarize_table(table, leaves[name], patch, order, table_cone))
-        except (ValueError, pa.ArrowException) as error:
-            results.add_error(row, OutputError(f"output {name!r}: {error}"))
+            encoded = encoder.encode_tables({name: column[row] for name, column in tables.items()})
+        except OutputError as error:
+            results.add_error(row, error)
             return {}
-        leaf, *others = leaves.values()
-        table_leaves = tuple((other.row_count, other.schema_id) for other in others)
+        catalogs = [encoded[CATALOG_OUTPUT]] if CATALOG_OUTPUT in encoded else []
+        others = [encoded[name] for name in self.config.tables]
+        leaf = catalogs[0].leaf if catalogs else Leaf(b"", 0, 0)
         results.leaves[row] = LeafSummary(
-            leaf.row_count, leaf.schema_id, leaf.dropped_row_count, table_leaves, tuple(summaries)
+            leaf.row_count,
+            leaf.schema_id,
+            leaf.dropped_row_count,
+            tuple((item.leaf.row_count, item.leaf.schema_id) for item in others),
+            tuple(item.summary for item in catalogs + others),
         )
-        return {name: leaf.contents for name, leaf in leaves.items()}
-
-    def _check_leaf(self, table: pa.Table, catalog: pa.Table, patch: int, order: int) -> None:
-        if self.check_leaf_size and table.nbytes >= MIN_CHECKED_BYTES:
-            row_count = count_leaf_rows(table, catalog, patch, order)
-            self.check_leaf_size(table.nbytes * row_count // table.num_rows)
-
-    def _cast_table(self, name: str, table: Any) -> pa.Table:
-        if not isinstance(table, pa.Table):
-            raise ValueError(f"got {format_type_name(table)}; expected a pyarrow.Table")
-        return cast_catalog(table, resolve_column_types(self.config, name))
+        return {name: item.leaf.contents for name, item in encoded.items()}
 
 
 def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:
@@ -265,8 +244,3 @@ def _encode_value(value: Any) -> bytes:
         raise ValueError(f"got {format_type_name(value)}; expected bytes or a pyarrow.Table")
     check_value_size(memoryview(value).nbytes)
     return bytes(value)
-
-
-def check_value_size(byte_count: int) -> None:
-    if byte_count > MAX_OUTPUT_BYTES:
-        raise ValueError(f"got {byte_count} bytes; the limit is {MAX_OUTPUT_BYTES}")

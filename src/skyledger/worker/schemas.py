@@ -14,9 +14,9 @@ from skyledger.formats.catalog_schema import convert_leaf, extract_schema, hash_
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.work import Completion
-from skyledger.worker.failures import OutputError
+from skyledger.worker.failures import OutputError, check_value_size
 from skyledger.worker.leases import LeaseState
-from skyledger.worker.results import ByteColumn, LeafSummary, Results, check_value_size, join_values
+from skyledger.worker.results import ByteColumn, LeafSummary, Results, join_values
 
 
 def declare_schemas(completion: Completion, parts: Sequence[Results], *, with_candidate: bool) -> Completion:

@@ -182,7 +182,7 @@ class Reuser:
         shard = min(campaign.graph.readers[request.block], default=request.block)
         stage = campaign.ledger.pipeline.stages[campaign.graph.get_stage_name(request.block)]
         obstacles: list[tuple[str, BitMap]] = []
-        if not stage.is_synthetic:
+        if not stage.is_builtin:
             request, obstacles = await self._confirm_records(campaign, request, shard)
         if stage.external_inputs:
             request = await self._file_checks.confirm_files(request, len(stage.external_inputs))

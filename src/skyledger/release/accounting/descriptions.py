@@ -4,15 +4,16 @@ from collections.abc import Iterator, Mapping
 
 from skyledger.formats.position_samples import MATCH_RADIUS_ARCSEC
 from skyledger.protocol.row_accounts import RowAccount
+from skyledger.specs.pipeline import UNLOCATED_SUFFIX
 
 
 def describe_row_accounts(accounts: Mapping[str, RowAccount]) -> Iterator[str]:
     """Yield sentences that start with a table's name. A table may have nothing to report."""
     for table, account in accounts.items():
-        yield from (f"{table}: {sentence}." for sentence in _describe_account(account))
+        yield from (f"{table}: {sentence}." for sentence in _describe_account(table, account))
 
 
-def _describe_account(account: RowAccount) -> Iterator[str]:
+def _describe_account(table: str, account: RowAccount) -> Iterator[str]:
     fates = {
         "published by another patch": account.matched_count,
         "in excluded patches": account.excluded_count,
@@ -21,6 +22,8 @@ def _describe_account(account: RowAccount) -> Iterator[str]:
         "LOST, which allow_distant_rows permits": account.lost_count,
         "not checked": account.unchecked_count,
     }
+    if account.unlocated_count:
+        yield f"{account.unlocated_count:,} rows have no position; see tables/{table}{UNLOCATED_SUFFIX}"
     if account.dropped_count:
         parts = "; ".join(f"{count:,} {fate}" for fate, count in fates.items() if count)
         yield f"jobs dropped {account.dropped_count:,} rows outside their patch, counted per job: {parts}"

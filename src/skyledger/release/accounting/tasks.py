@@ -2,12 +2,15 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import Iterator
+from itertools import chain, starmap
 
 import numpy as np
+from msgspec.structs import replace
 
 from skyledger.plan.healpix import compute_cell_radius_deg
-from skyledger.plan.plan import Plan, decode_plan
+from skyledger.plan.plan import Plan
 from skyledger.protocol.release import (
     COMPARE_ROWS,
     AcceptedBlock,
@@ -18,11 +21,14 @@ from skyledger.protocol.release import (
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.release.accepted import BATCH_BYTES, group_by_holders, list_accepted_blocks
 from skyledger.release.accounting.model import MAX_POINTING_ERROR_DEG
+from skyledger.release.accounting.totals import SealedTotals, TableResult
 from skyledger.release.accounting.verdict import TableVerdict
-from skyledger.release.collection.model import list_table_names
 from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.specs.pipeline import UNLOCATED_SUFFIX
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.store.client import BUILD_TIMEOUT_S, StoreClient
 from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import ReleaseRefusedError
 
 MAX_TASK_SHARDS = 16
@@ -34,42 +40,50 @@ _NEXT_STEP = (
 )
 
 
-async def account_for_rows(
-    stores: StoreClient, request: BuildRequest, encoded_plan: bytes
-) -> dict[str, RowAccount]:
+async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Plan) -> dict[str, RowAccount]:
     """Return the account of each table with positions of its own. Raises `ReleaseRefusedError`."""
-    spec = request.records.spec
-    if not (tables := list_table_names(spec.pipeline.catalog_stage)):
-        return {}
-    plan = await asyncio.to_thread(decode_plan, encoded_plan)
-    replies: list[list[RowComparison]] = []
-    await run_store_tasks(
-        stores,
-        COMPARE_ROWS,
-        await asyncio.to_thread(lambda: list(_build_tasks(request, plan, tables))),
-        lambda _, reply: replies.append(reply),
-        stale_sites=request.stale_sites,
-        timeout_s=BUILD_TIMEOUT_S,
-    )
+    records, stage_tables = request.records, defaultdict(list)
+    pipeline = records.spec.pipeline
+    for name, stage in pipeline.list_table_stages().items():
+        if not pipeline.is_flat_table(stage, name):
+            stage_tables[stage].append(name)
+    totals = await asyncio.to_thread(SealedTotals, records)
 
-    def judge_tables() -> dict[str, RowAccount]:
-        verdicts = {
-            table: TableVerdict(table, [reply[index] for reply in replies], plan)
-            for index, table in enumerate(tables)
-        }
-        causes = [cause for verdict in verdicts.values() for cause in verdict.list_causes()]
-        if causes and not spec.policy.allow_distant_rows:
-            raise ReleaseRefusedError([*causes, _NEXT_STEP], is_permanent=True)
-        return {table: item.build_account() for table, item in verdicts.items() if item.has_positions}
+    async def account_for_stage(stage: Stage, tables: list[str]) -> list[TableResult]:
+        if stage.gathers and pipeline.get_stage(stage.gathers).dimension is Dimension.DETECTOR:
+            return [totals.account_for_gathered_rows(stage, table, has_cone=False) for table in tables]
+        replies: list[list[RowComparison]] = []
+        await run_store_tasks(
+            stores,
+            COMPARE_ROWS,
+            await asyncio.to_thread(lambda: list(_build_tasks(request, plan, stage, tuple(tables)))),
+            lambda _, reply: replies.append(reply),
+            stale_sites=request.stale_sites,
+            timeout_s=BUILD_TIMEOUT_S,
+        )
 
-    return await asyncio.to_thread(judge_tables)
+        def judge_table(index: int, table: str) -> TableResult:
+            verdict = TableVerdict(table, [reply[index] for reply in replies], plan)
+            unlocated_count = totals.row_counts[stage.name, table + UNLOCATED_SUFFIX]
+            account = replace(verdict.build_account(), unlocated_count=unlocated_count)
+            is_relevant = verdict.has_positions or unlocated_count
+            return TableResult(table, account if is_relevant else None, list(verdict.list_causes()))
+
+        return await asyncio.to_thread(lambda: list(starmap(judge_table, enumerate(tables))))
+
+    results = list(chain(*await gather_results(starmap(account_for_stage, stage_tables.items()))))
+    causes = [cause for result in results for cause in result.causes]
+    if causes and not records.spec.policy.allow_distant_rows:
+        raise ReleaseRefusedError([*causes, _NEXT_STEP], is_permanent=True)
+    return {result.table: result.account for result in results if result.account}
 
 
 def _build_tasks(
-    request: BuildRequest, plan: Plan, tables: tuple[str, ...]
+    request: BuildRequest, plan: Plan, stage: Stage, tables: tuple[str, ...]
 ) -> Iterator[StoreTask[RowComparisonRequest]]:
     graph = plan.graph
-    blocks = [item for item in list_accepted_blocks(request.records) if graph.is_shard(item.block)]
+    stage_blocks = graph.stage_blocks[stage.name]
+    blocks = [item for item in list_accepted_blocks(request.records) if item.block in stage_blocks]
     centers = np.array(graph.shard_centers)
     radii = math.radians(compute_cell_radius_deg(0)) / 2.0**plan.shards.orders
     reach_deg = plan.camera.detector_diameter_deg + 2 * compute_cell_radius_deg(plan.patch_order)
@@ -77,7 +91,7 @@ def _build_tasks(
     # Consecutive shards are compact on the sky, so those of one task share most of their neighbours.
     for group in group_by_holders(blocks):
         for batch in split_batches(group, BATCH_BYTES, _get_block_weight):
-            shards = [item.block for item in batch]
+            shards = [item.block - stage_blocks.start for item in batch]
             separations = np.arccos((centers[shards] @ centers.T).clip(-1, 1))
             gaps = (separations - radii[shards, None] - radii).min(axis=0)
             nearby = np.union1d(

@@ -58,6 +58,7 @@ class TableVerdict:
         is_anchored |= counts[:, [*_MATCHED, Fate.EXCLUDED, Fate.OMITTED]].any(axis=1)
         # Jobs with nothing to show that their positions are right, and enough rows to expect it.
         is_suspect = jobs["has_sample"] & (jobs["dropped_count"] > MAX_STRAY_ROWS)
+        is_suspect &= jobs["position_digest"] != 0  # A dependent table only counts its unmatched rows.
         # A search for transients also reports the stars of which it lacks the other images.
         if (jobs["overruled_count"][is_anchored] > MAX_STRAY_ROWS).any():
             is_suspect &= counts.sum(axis=1) - jobs["overruled_count"] > MAX_STRAY_ROWS

@@ -5,7 +5,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from skyledger.formats.catalog import ADDED_COLUMNS, INDEX_COLUMN, INDEX_ORDER, decode_table, read_degrees
-from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.columns import convert_to_numpy, get_null_mask
 from skyledger.formats.leaf_columns import remove_extension_types
 from skyledger.formats.table_leaves import get_position_columns, is_dependent_table, widen_leaf
 from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_centers
@@ -33,7 +33,11 @@ def check_leaf(
     cells, ids, patches = (convert_to_numpy(table[index], np.int64) for index in range(len(ADDED_COLUMNS)))
     check_column("patch", patches, patch)
     if is_dependent_table(name, schema):
-        check_column("the patch of object_id", ids // OBJECTS_PER_PATCH, patch)
+        check_column(
+            "the patch of object_id",
+            np.where(get_null_mask(table[1]), patch, ids // OBJECTS_PER_PATCH),
+            patch,
+        )
     else:
         check_column(schema[1].name, ids, np.arange(len(cells)) + patch * OBJECTS_PER_PATCH)
     check_column(f"the patch that contains {INDEX_COLUMN}", cells >> 2 * (INDEX_ORDER - patch_order), patch)

@@ -1,56 +1,72 @@
-"""Checks one shard's manifests against the plan, the ownership history and each other."""
+"""Checks the manifests of one shard against the plan, the ownership history and each other."""
+
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from skyledger.formats.columns import convert_to_numpy, decode_strings, get_null_mask
-from skyledger.formats.digests import DIGEST_DTYPE, Digests, compute_input_digests
-from skyledger.formats.manifest import OUTCOMES, Manifest
+from skyledger.formats.digests import DIGEST_DTYPE
+from skyledger.formats.input_digests import hash_block_inputs
+from skyledger.formats.manifest import OUTCOMES, Manifest, OutputColumns, OutputLocations
 from skyledger.formats.reused_rows import count_versions, decode_origins
 from skyledger.formats.rows_header import get_output_kinds
-from skyledger.plan.arrays import BoolArray, IntArray
-from skyledger.plan.expansion import PlanExpander, ShardInputs
-from skyledger.protocol.release import AuditResult, ShardAudit
+from skyledger.formats.software import count_uses
+from skyledger.plan.arrays import BoolArray
+from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.release import AuditResult, ShardAudit, StageTotal
 from skyledger.release.audit.comparison import check_column, check_value
-from skyledger.release.environments import count_uses
-
-RESIDUE_MODULUS = 1 << 64
+from skyledger.release.audit.job_keys import hash_block_keys
+from skyledger.release.environments import list_use_totals
+from skyledger.specs.stages import Stage
 
 
 class ManifestAuditor:
-    """Each `check` method raises `ValueError` for the first discrepancy, and else adds to `result`."""
-
     def __init__(self, expander: PlanExpander, audit: ShardAudit, result: AuditResult) -> None:
         self._expander = expander
         self._plan = expander.plan
         self._audit = audit
         self._result = result
-        self._input_digests: dict[int, pa.Table] = {}  # By image block; one column per input name.
+        self._outputs: dict[int, OutputLocations] = {}  # By block. They have only digests and exclusions.
 
-    def check_input_block(self, block: int, manifest: Manifest) -> None:
-        """Keep the digests that patch jobs read. Only the block's first reader checks and counts its jobs."""
+    def add_manifest(self, block: int, manifest: Manifest) -> None:
+        """Keep the digests that later stages read, and check and count the jobs if this audit must.
+
+        Call it for a block's inputs first. Raises `ValueError` for the first discrepancy.
+        """
+        pipeline, stage = self._plan.pipeline, self._plan.graph.get_stage(block)
         if self._audit.blocks[block].is_counted:
             self._check_header(block, manifest)
-            self._check_outcomes(block, manifest)
-            self._check_image_jobs(block, manifest)
-        names = [f"{name}_sha256" for name in self._plan.pipeline.catalog_stage.inputs]
-        self._input_digests[block] = manifest.read_columns(names)
+            self._check_jobs(block, stage, manifest)
+        if names := pipeline.list_read_outputs(stage):
+            columns = manifest.read_columns([f"{name}_sha256" for name in names]).columns
+            unused = np.empty(0, np.int64)
+            outputs = {
+                name: OutputColumns(
+                    np.empty(0, np.int32), unused, unused, convert_to_numpy(column, DIGEST_DTYPE)
+                )
+                for name, column in zip(names, columns, strict=True)
+            }
+            self._outputs[block] = OutputLocations([], get_null_mask(columns[0]), outputs)
 
-    def check_patch_block(self, manifest: Manifest, inputs: ShardInputs) -> None:
-        """Call it after `check_input_block` has passed for every input block."""
-        self._check_header(self._audit.shard, manifest)
-        self._check_outcomes(self._audit.shard, manifest)
-        input_counts, input_digests = self._hash_inputs(inputs)
-        table = manifest.read_columns(["patch", "input_count", "input_digest"])
-        check_column("patch", convert_to_numpy(table["patch"], np.int64), inputs.patches)
-        check_column("input_count", convert_to_numpy(table["input_count"], np.int64), input_counts)
-        check_column("input_digest", convert_to_numpy(table["input_digest"], DIGEST_DTYPE), input_digests)
-        self._result.patch_job_count += manifest.job_count
-        self._result.patch_input_count += int(input_counts.sum())
-        dropped_row_count = manifest.count_dropped_rows()
-        self._result.dropped_row_count += dropped_row_count or 0
-        self._result.uncounted_block_count += dropped_row_count is None
+    def _check_jobs(self, block: int, stage: Stage, manifest: Manifest) -> None:
+        table = manifest.read_all_columns()
+        is_excluded = ~get_null_mask(table["exclusion_reason"])
+        run_job_count = self._check_provenance(manifest, table, is_excluded)
+        self._check_outcomes(block, manifest, table, is_excluded)
+        key_hash = self._check_keys(block, stage, manifest)
+        if stage.sources:
+            self._check_inputs(block, stage, table, is_excluded)
+        if stage.repeats:
+            self._check_repeated_jobs(block, stage, table, is_excluded)
+        if stage.has_catalog:
+            dropped_row_count = manifest.count_dropped_rows()
+            self._result.catalog_row_count += int(
+                convert_to_numpy(table["catalog_row_count"], np.int64).sum()
+            )
+            self._result.dropped_row_count += dropped_row_count or 0
+            self._result.uncounted_block_count += dropped_row_count is None
+        self._result.stage_totals.append(StageTotal(stage.name, manifest.job_count, run_job_count, key_hash))
 
     def _check_header(self, block: int, manifest: Manifest) -> None:
         audit, graph, header = self._audit, self._plan.graph, manifest.header
@@ -61,7 +77,7 @@ class ManifestAuditor:
         check_value("epoch", header.epoch, audit.blocks[block].epoch)
         check_value("job count", manifest.job_count, graph.job_counts[block])
         check_value("outputs", header.outputs, get_output_kinds(self._plan.pipeline, graph.get_stage(block)))
-        check_value("input blocks", [file.block for file in header.inputs], graph.inputs[block])
+        check_value("input blocks", [file.block for file in header.inputs], graph.all_inputs[block])
         for file in header.inputs:
             expected = audit.blocks[file.block]
             check_value(
@@ -70,11 +86,12 @@ class ManifestAuditor:
                 (expected.epoch, expected.manifest_digest.hex()),
             )
 
-    def _check_outcomes(self, block: int, manifest: Manifest) -> None:
-        header, table = manifest.header, manifest.read_all_columns()
-        is_excluded = ~get_null_mask(table["exclusion_reason"])
-        self._check_provenance(manifest, table, is_excluded)
-        self._result.software_uses += count_uses(manifest, table, self._plan.graph.get_stage_name(block))
+    def _check_outcomes(
+        self, block: int, manifest: Manifest, table: pa.Table, is_excluded: BoolArray
+    ) -> None:
+        header, stage = manifest.header, self._plan.graph.get_stage(block)
+        uses = count_uses(table, manifest.records)
+        self._result.software_uses += list_use_totals(uses, header.site, stage.name, block)
         outcomes, codes = decode_strings(table["outcome"])
         outcome_indexes = np.array(
             [OUTCOMES.index(name) if name in OUTCOMES else -1 for name in (*outcomes, "")]
@@ -85,12 +102,14 @@ class ManifestAuditor:
             check_column(f"is_null({name}_sha256)", get_null_mask(table[f"{name}_sha256"]), is_excluded)
         excluded_job_count = int(is_excluded.sum())
         if excluded_job_count:
+            if not stage.dimension.key_columns:
+                raise ValueError("the job of a survey stage is excluded")
             self._result.blocks_with_exclusions.append(block)
         self._result.excluded_job_count += excluded_job_count
         self._result.output_row_count += (manifest.job_count - excluded_job_count) * len(header.outputs)
 
-    def _check_provenance(self, manifest: Manifest, table: pa.Table, is_excluded: BoolArray) -> None:
-        """A reused job keeps the site, epoch and version of the campaign that ran it (R17.7)."""
+    def _check_provenance(self, manifest: Manifest, table: pa.Table, is_excluded: BoolArray) -> int:
+        """Return the number of jobs that ran. A reused one keeps its site, epoch and version (R17.7)."""
         header = manifest.header
         campaigns, codes = decode_origins(table)
         is_reused = codes < len(campaigns)
@@ -107,47 +126,53 @@ class ManifestAuditor:
                 raise ValueError(f"pipeline_version {item.version!r}{origin} is not in {expected}")
         if (is_reused & is_excluded).any():
             raise ValueError("column reused_from is set for an excluded job")
-        self._result.reused_job_count += int(is_reused.sum())
+        self._result.reused_job_count += int((is_reused & ~self._find_adopted_jobs(table)).sum())
+        return int((~is_reused & ~is_excluded).sum())
 
-    def _check_image_jobs(self, block: int, manifest: Manifest) -> None:
-        graph, jobs = self._plan.graph, self._expander.expand_image_block(block)
-        exposure_ids, detectors = manifest.read_image_keys()
-        check_column("exposure_id", exposure_ids, self._plan.exposures.ids[jobs.exposure_index])
-        check_column(
-            "detector", detectors, self._plan.get_detector_numbers(jobs.exposure_index, jobs.detector)
-        )
-        keys = jobs.exposure_index.astype(np.int64) * self._plan.camera.detector_count + jobs.detector
-        first_key = sum(graph.job_counts[graph.shard_count : block])
-        residue = self._result.image_key_residue + compute_key_residue(keys, first_key)
-        self._result.image_key_residue = residue % RESIDUE_MODULUS
-        self._result.image_job_count += len(keys)
+    def _find_adopted_jobs(self, table: pa.Table) -> BoolArray:
+        campaigns, codes = decode_origins(table)
+        return np.array([*(name == self._audit.campaign for name in campaigns), False])[codes]
 
-    def _hash_inputs(self, inputs: ShardInputs) -> tuple[NDArray[np.int64], Digests]:
-        names, blocks = self._plan.pipeline.catalog_stage.inputs, self._plan.graph.inputs[self._audit.shard]
-        tables = [self._input_digests[block] for block in blocks]
-        first_rows = np.cumsum([0, *map(len, tables)])
-        rows = first_rows[np.searchsorted(blocks, inputs.block)] + inputs.job
-        table = pa.concat_tables(tables).combine_chunks()
-        digests = {name: convert_to_numpy(table[f"{name}_sha256"], DIGEST_DTYPE).take(rows) for name in names}
-        return compute_input_digests(digests, get_null_mask(table[0])[rows], inputs.offsets, inputs.images)
+    def _check_keys(self, block: int, stage: Stage, manifest: Manifest) -> int:
+        """Return their hash."""
+        keys = self._expander.expand_jobs(block)
+        expected = keys.describe_keys(self._plan)
+        for name in stage.dimension.key_columns:
+            (column,) = manifest.read_columns([name]).columns
+            is_text = pa.types.is_string(column.type)
+            actual = (
+                np.array(column.to_pylist())
+                if is_text
+                else convert_to_numpy(column.cast(pa.int64()), np.int64)
+            )
+            check_column(name, actual, expected[name])
+        return hash_block_keys(self._plan, block, keys)
 
+    def _check_inputs(self, block: int, stage: Stage, table: pa.Table, is_excluded: BoolArray) -> None:
+        counts, digests, lacks_input = hash_block_inputs(self._expander, block, self._get_outputs)
+        check_column("input_count", convert_to_numpy(table["input_count"], np.int64), counts)
+        check_column("input_digest", convert_to_numpy(table["input_digest"], DIGEST_DTYPE), digests)
+        if not self._plan.pipeline.is_shorthand and (has_run := lacks_input & ~is_excluded).any():
+            raise ValueError(
+                f"row {has_run.argmax()} has no input from one of its sources, but is not excluded"
+            )
+        self._result.patch_input_count += int(counts.sum()) * stage.dimension.has_patch
 
-def compute_key_residue(keys: IntArray, first_key: int) -> int:
-    """Return a multiset hash of `keys`, minus that of as many consecutive keys from `first_key`.
+    def _get_outputs(self, block: int, _names: Sequence[str]) -> OutputLocations:
+        return self._outputs[block]
 
-    The blocks' consecutive keys partition `range(image_job_count)`. Their residues therefore sum to 0
-    modulo `RESIDUE_MODULUS` if each image appears once, and otherwise with a probability of 2**-64.
-    This recount catches an error in the plan's expansion, which would affect workers and audit alike.
-    """
-    return _hash_multiset(keys) - _hash_multiset(np.arange(first_key, first_key + len(keys)))
-
-
-def _hash_multiset(keys: IntArray) -> int:
-    """Sum the SplitMix64 finalizer of each key."""
-    hashes = keys.astype(np.uint64)
-    for shift, multiplier in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
-        hashes = (hashes ^ (hashes >> shift)) * np.uint64(multiplier)
-    return int((hashes ^ (hashes >> 31)).sum())
+    def _check_repeated_jobs(self, block: int, stage: Stage, table: pa.Table, is_excluded: BoolArray) -> None:
+        """A second instance inherits the first one's exclusions, and an adopted job has its outputs."""
+        first = self._outputs[self._plan.graph.get_parallel_block(block, stage.repeats)]
+        if (has_run := first.is_excluded & ~is_excluded).any():
+            raise ValueError(
+                f"row {has_run.argmax()} is not excluded, although it is in stage {stage.repeats}"
+            )
+        is_adopted = self._find_adopted_jobs(table)
+        for name, columns in first.outputs.items():
+            if (column := f"{name}_sha256") in table.column_names:
+                actual = convert_to_numpy(table[column], DIGEST_DTYPE)
+                check_column(f"the adopted {column}", actual, np.where(is_adopted, columns.sha256, actual))
 
 
 def _list_strings(column: pa.ChunkedArray, rows: BoolArray) -> list[str | None]:

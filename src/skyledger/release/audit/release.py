@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from itertools import chain
 from typing import TypeVar
@@ -9,18 +10,20 @@ from typing import TypeVar
 import msgspec
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
 from skyledger.protocol.release import AuditResult, ExpectedBlock, ShardAudit
 from skyledger.protocol.software import SoftwareUse
 from skyledger.release import hats, layout
 from skyledger.release.audit.comparison import VerificationError, raise_problems
-from skyledger.release.audit.manifests import RESIDUE_MODULUS
+from skyledger.release.audit.job_keys import HASH_MODULUS, describe_stage_keys
 from skyledger.release.audit.software import check_software_report
 from skyledger.release.checksums import compare_checksums
+from skyledger.release.collection.flat import FlatTable
 from skyledger.release.collection.model import (
     SETTINGS_PATH,
+    Table,
     format_index_paths,
-    list_table_names,
     load_collection,
 )
 from skyledger.release.environments import SoftwareReport, UseCounter
@@ -61,7 +64,8 @@ class ReleaseAuditor:
             blocks = decode_document(layout.CANDIDATE_PATH, contents, layout.CandidateExtent).list_blocks(
                 graph
             )
-        self.shards = list(filter(graph.is_shard, blocks))
+        self._shard_blocks = _assign_blocks(graph, blocks)
+        self.shards = sorted(self._shard_blocks)
         self.manifest_paths = {
             block: layout.format_manifest_path(block, graph.get_stage(block)) for block in blocks
         }
@@ -70,7 +74,10 @@ class ReleaseAuditor:
         self.operations = decode_document(
             layout.OPERATIONS_PATH, documents[layout.OPERATIONS_PATH], Operations
         )
-        self._versions = {stage: list_valid_versions(self.operations, stage) for stage in graph.stage_blocks}
+        self._versions = {
+            stage.name: list_valid_versions(self.operations, stage, summary.campaign)
+            for stage in graph.stages
+        }
         ownership = decode_document(layout.OWNERSHIP_PATH, documents[layout.OWNERSHIP_PATH], Ownership)
         self._assignments = {item.block: item for item in ownership.accepted}
         problems = {
@@ -80,16 +87,15 @@ class ReleaseAuditor:
         raise_problems([f"{path}: {problem}" for path in problems for problem in problems[path]])
 
     def describe_shard(self, shard: int) -> ShardAudit:
-        blocks = {}
-        for block in (shard, *self._plan.graph.inputs[shard]):
+        blocks, counted_blocks = {}, set(self._shard_blocks[shard])
+        for block in sorted(
+            counted_blocks.union(*map(self._plan.graph.all_inputs.__getitem__, counted_blocks))
+        ):
             accepted, digest = self._assignments[block], self._checksums[self.manifest_paths[block]]
-            readers = filter(self.manifest_paths.__contains__, self._plan.graph.readers[block])
-            blocks[block] = ExpectedBlock(
-                accepted.owner, accepted.epoch, digest, next(readers, shard) == shard
-            )
+            blocks[block] = ExpectedBlock(accepted.owner, accepted.epoch, digest, block in counted_blocks)
         plan_digest = self._checksums[layout.PLAN_PATH]
         settings = msgspec.json.encode(self.collection.settings)
-        schemas = {name: table.schema_file for name, table in self.collection.tables.items()}
+        schemas = {name: table.schema_file for name, table in self._get_tables().items()}
         return ShardAudit(
             self._summary.campaign, plan_digest, shard, blocks, self._versions, settings, schemas
         )
@@ -105,27 +111,31 @@ class ReleaseAuditor:
         """Call it once every shard's result is added."""
         plan, total = self._plan, self.total
         raise_problems(sorted(set(total.problems)))  # Each reader reports an unreadable input manifest.
-        exposure_count, detector_count = plan.exposure_count, plan.camera.detector_count
-        if len(self.shards) == plan.graph.shard_count and (
-            total.image_job_count != exposure_count * detector_count
-            or total.image_key_residue % RESIDUE_MODULUS
-        ):
-            raise VerificationError(
-                f"the manifests' {total.image_job_count} image jobs are not one for each of "
-                f"{exposure_count} exposures x {detector_count} detectors"
-            )
+        job_counts, run_job_counts, key_hashes = Counter[str](), Counter[str](), Counter[str]()
+        for item in total.stage_totals:
+            job_counts[item.stage] += item.job_count
+            run_job_counts[item.stage] += item.run_job_count
+            key_hashes[item.stage] += item.key_hash
+        for stage in plan.graph.stages if len(self.manifest_paths) == plan.graph.block_count else ():
+            job_count, key_hash, description = describe_stage_keys(plan, stage)
+            if job_counts[stage.name] != job_count or (key_hashes[stage.name] - key_hash) % HASH_MODULUS:
+                raise VerificationError(
+                    f"the manifests' {job_counts[stage.name]} {stage.name} jobs are not one for each of "
+                    + description
+                )
         expected_summary = msgspec.structs.replace(
-            self._summary.with_document_counts(self._documents),
+            self._summary.with_document_counts(self._documents).with_stage_counts(
+                plan.graph, job_counts, run_job_counts
+            ),
             plan_digest=self._checksums[layout.PLAN_PATH].hex(),
-            exposure_count=exposure_count,
-            image_job_count=total.image_job_count,
-            patch_job_count=total.patch_job_count,
+            exposure_count=plan.exposure_count,
             excluded_job_count=total.excluded_job_count,
             output_row_count=total.output_row_count,
             catalog_row_count=total.catalog_row_count,
         ).with_version_2_counts(
             None if total.uncounted_block_count else total.dropped_row_count, total.reused_job_count
         )
+        expected_summary = expected_summary.with_required_site_count(self.operations.required_site_count)
         raise_problems(compare_summaries(self._summary, expected_summary) + self._compare_index_files())
 
     def check_software_uses(self) -> list[SoftwareUse]:
@@ -145,13 +155,19 @@ class ReleaseAuditor:
         if release_format == layout.FORMATS[1]:
             paths += hats.METADATA_PATHS * (CATALOG_OUTPUT in stage.publish)
         else:
-            paths += [SETTINGS_PATH, *chain.from_iterable(map(format_index_paths, list_table_names(stage)))]
+            paths += [
+                SETTINGS_PATH,
+                *chain.from_iterable(map(format_index_paths, self._plan.pipeline.list_table_stages())),
+            ]
         actual = {path: b"" for path in self._checksums if layout.is_root_path(path, release_format)}
         raise_problems(compare_checksums(actual, dict.fromkeys(paths, b""), "the plan"))
 
+    def _get_tables(self) -> dict[str, Table | FlatTable]:
+        return {**self.collection.tables, **self.collection.flat_tables}
+
     def _compare_index_files(self) -> list[str]:
         problems = []
-        for name, table in self.collection.tables.items():
+        for name, table in self._get_tables().items():
             leaves = merge_leaf_records(records for owner, records in self.total.leaves if owner == name)
             if not self.collection.is_indexed:
                 problems += self._compare_version_1_files(leaves["patch"].tolist())
@@ -168,6 +184,15 @@ class ReleaseAuditor:
         }
         expected = {path: hashlib.sha256(contents).digest() for path, contents in files.items()}
         return compare_checksums({path: self._checksums[path] for path in files}, expected, "the provenance")
+
+
+def _assign_blocks(graph: BlockGraph, blocks: list[int]) -> dict[int, list[int]]:
+    """Divide `blocks` among shards at their position, which then share most manifests and expansions."""
+    shards, shard_blocks = set(filter(graph.is_shard, blocks)), defaultdict(list)
+    for block in blocks:
+        positions = graph.get_shards(block) or blocks[:1]
+        shard_blocks[next(filter(shards.__contains__, positions), positions[0])].append(block)
+    return shard_blocks
 
 
 def parse_root_digest(text: str | None) -> str | None:

@@ -1,5 +1,6 @@
 """Derives a collection's files from the leaves in a directory, as tasks that any process can run."""
 
+import asyncio
 import hashlib
 import math
 from collections import Counter
@@ -19,7 +20,8 @@ from skyledger.release.collection.deriving import (
     merge_summaries,
 )
 from skyledger.release.collection.descriptions import describe_margin, list_descriptions
-from skyledger.release.collection.model import Collection, Table
+from skyledger.release.collection.flat import FlatTable
+from skyledger.release.collection.model import Collection, Table, format_archive_path
 from skyledger.system.disk import Buffer
 
 MAX_TASK_CELLS = 4096
@@ -29,7 +31,7 @@ TASKS_PER_PROCESS = 4
 class DerivationTask(NamedTuple):
     table: str
     is_margin: bool
-    cells: range  # Indexes into the table's `partitions` or `margin_cells`.
+    cells: range  # Indexes into the table's `partitions` or `margin_cells`, or a flat one's `blocks`.
 
 
 @dataclass
@@ -47,20 +49,27 @@ class DerivationResult:
 
 def list_derivation_tasks(collection: Collection, process_count: int) -> list[DerivationTask]:
     """A task has adjacent cells, so that its margins share most of their leaves."""
+    cell_counts = {(name, False): len(table.blocks) for name, table in collection.flat_tables.items()}
+    for name, table in collection.tables.items() if collection.is_indexed else ():
+        cell_counts |= {(name, False): len(table.partitions), (name, True): len(table.margin_cells)}
     tasks = []
-    for table in collection.tables.values() if collection.is_indexed else ():
-        for is_margin, cell_count in ((False, len(table.partitions)), (True, len(table.margin_cells))):
-            step = min(math.ceil(cell_count / (process_count * TASKS_PER_PROCESS)), MAX_TASK_CELLS) or 1
-            for start in range(0, cell_count, step):
-                tasks.append(DerivationTask(table.name, is_margin, range(cell_count)[start : start + step]))
+    for (name, is_margin), cell_count in cell_counts.items():
+        step = min(math.ceil(cell_count / (process_count * TASKS_PER_PROCESS)), MAX_TASK_CELLS) or 1
+        for start in range(0, cell_count, step):
+            tasks.append(DerivationTask(name, is_margin, range(cell_count)[start : start + step]))
     return tasks
 
 
 async def run_derivation_task(
     directory: Path, collection: Collection, write_file: FileSink, task: DerivationTask
 ) -> DerivationResult:
-    deriver = TableDeriver(collection.tables[task.table], partial(_read_leaves, directory))
     result = DerivationResult()
+    if table := collection.flat_tables.get(task.table):
+        for block in map(table.blocks.__getitem__, task.cells):
+            contents = await asyncio.to_thread(_merge_archive, directory, table, block)
+            result.record_file(write_file, table.format_file_path(block), contents)
+        return result
+    deriver = TableDeriver(collection.tables[task.table], partial(_read_leaves, directory))
     if task.is_margin:
         row_count = await deriver.write_margins(task.cells, partial(result.record_file, write_file))
         result.margin_row_counts[task.table] = row_count
@@ -106,3 +115,7 @@ def read_file_ranges(directory: Path, ranges: Iterable[tuple[str, int | None, in
 async def _read_leaves(directory: Path, table: Table, leaves: Sequence[int]) -> list[Buffer]:
     sizes = table.leaves["size"]
     return read_file_ranges(directory, ((*table.locate_leaf(leaf), sizes.item(leaf)) for leaf in leaves))
+
+
+def _merge_archive(directory: Path, table: FlatTable, block: int) -> bytes:
+    return table.merge_archive(block, (directory / format_archive_path(table.name, block)).read_bytes())

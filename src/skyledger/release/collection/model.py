@@ -1,8 +1,9 @@
 """The documents under index/, and the tables and file locations that they determine."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
+from urllib.parse import quote
 
 import msgspec
 import numpy as np
@@ -11,11 +12,13 @@ import pyarrow.parquet as pq
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_COLUMN, decode_table
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
+from skyledger.formats.flat_tables import JobKey
 from skyledger.formats.rows_header import Records
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.release import hats
+from skyledger.release.collection.flat import FlatTable
 from skyledger.release.collection.partitions import CellList, choose_margin_cells, choose_partitions
-from skyledger.specs.pipeline import StageSpec
+from skyledger.specs.stages import Stage
 from skyledger.specs.stored import StoredMap
 
 INDEX_PREFIX = "index/"
@@ -35,15 +38,49 @@ class CollectionSettings(StoredMap, frozen=True):
     max_partition_bytes: int = 0
     tables: tuple[str, ...] = ()
     converted_tables: tuple[str, ...] = ()  # Their leaves have several schemas, or an earlier encoding.
-    # The file name suffixes of the other published outputs. The default is ".bin".
+    # The file name suffixes of the two-stage shorthand's other published outputs. The default is ".bin".
     output_suffixes: dict[str, str] = {}
     has_uniform_statistics: bool = False  # True from release format 4. See `Table.statistics_columns`.
     has_empty_margins: bool = False  # True from release format 4: a table without rows has a margin too.
     # True from release format 5. Spark and fastparquet cannot decode the encodings of earlier derived files.
     has_plain_encoding: bool = False
+    # The next four are from release format 5, and empty for the two-stage shorthand.
+    flat_tables: tuple[str, ...] = ()  # See `FlatTable`.
+    table_stages: dict[str, str] = {}  # The stage that publishes each of `tables` and `flat_tables`.
+    stage_outputs: dict[str, dict[str, str]] = {}  # Like `output_suffixes`, by stage.
+    archived_stages: tuple[str, ...] = ()  # They have one file for each block and output, not for each job.
+
+    def list_stage_tables(self, stage: Stage) -> list[str]:
+        """Return those of `tables` and `flat_tables` that `stage` publishes."""
+        if not self.table_stages:
+            return list(self.tables) if stage.has_catalog else []
+        return [name for name, owner in self.table_stages.items() if owner == stage.name]
+
+    def has_published_outputs(self, stage: Stage) -> bool:
+        return stage.has_catalog or stage.name in self.stage_outputs or bool(self.list_stage_tables(stage))
+
+    def list_archive_paths(self, stage: Stage, block: int) -> dict[str, str]:
+        """Return the path of each output that an export concatenates in job order, by its name."""
+        names = self.stage_outputs[stage.name] if stage.name in self.archived_stages else ()
+        paths = {name: f"outputs/{stage.name}/{name}/block-{block:07}.bin" for name in names}
+        flat_tables = (name for name in self.list_stage_tables(stage) if name in self.flat_tables)
+        return paths | {name: format_archive_path(name, block) for name in flat_tables}
+
+    def format_job_output_path(self, stage: Stage, name: str, key: JobKey) -> str:
+        """Return the path of a published output that is neither a table nor in an archive."""
+        if not self.table_stages:
+            return self.format_output_path(name, int(key["patch"]))
+        parts = [
+            f"{column}={quote(str(key[column]), safe='')}"
+            for column in stage.dimension.key_columns
+            if column != "patch"
+        ]
+        if stage.dimension.has_patch:
+            parts.append(hats.format_partition(int(key["patch"]), self.patch_order))
+        return "/".join(["outputs", stage.name, name, *parts]) + self.stage_outputs[stage.name][name]
 
     def format_output_path(self, name: str, patch: int) -> str:
-        """Return the path of a published output, unless it is a leaf in an archive."""
+        """Return the path of a leaf that is a whole partition, or of the shorthand's other outputs."""
         partition = hats.format_partition(patch, self.patch_order)
         if name in self.tables:
             return hats.format_partition_path(hats.format_table_directory(name), partition)
@@ -108,7 +145,7 @@ class Table:
         if self.is_partition_file.any():
             return [INDEX_COLUMN]
         # Parquet omits the bounds of long text.
-        return [field.name for field in self.schema if pa.types.is_primitive(field.type)]
+        return [column.name for column in self.schema if pa.types.is_primitive(column.type)]
 
     @cached_property
     def _archived_totals(self) -> IntArray:
@@ -140,7 +177,7 @@ class Table:
         return {path: size for path, size in zip(paths, sizes, strict=True) if size}
 
     def _format_archive_path(self, block: int) -> str:
-        return f"leaves/{self.name}/block-{block:07}.bin"
+        return format_archive_path(self.name, block)
 
 
 @dataclass(frozen=True)
@@ -148,25 +185,17 @@ class Collection:
     settings: CollectionSettings
     tables: dict[str, Table]
     is_indexed: bool = True  # False in a release of version 1, which has no derived files.
+    flat_tables: dict[str, FlatTable] = field(default_factory=dict)
 
-    def is_output_file(self, name: str, patch: int, path: str) -> bool:
-        """Return whether `path` would hold exactly this published output."""
-        if table := self.tables.get(name):
-            leaf = table.find_leaf(patch)
-            return leaf is not None and table.locate_leaf(leaf) == (path, None)
-        return path == self.settings.format_output_path(name, patch)
-
-    def locate_output(self, name: str, patch: int) -> tuple[str, int | None]:
-        """Like `Table.locate_leaf`, for any published output."""
-        if name not in self.tables:
-            return self.settings.format_output_path(name, patch), None
+    def locate_leaf(self, name: str, patch: int) -> tuple[str, int | None]:
+        """Like `Table.locate_leaf`, by the table's name and the patch."""
         if (leaf := self.tables[name].find_leaf(patch)) is None:
             raise LookupError(f"the index of table {name!r} lacks the leaf of patch {patch}")
         return self.tables[name].locate_leaf(leaf)
 
 
-def list_table_names(stage: StageSpec) -> tuple[str, ...]:
-    return tuple(name for name in (CATALOG_OUTPUT, *stage.tables) if name in stage.publish)
+def format_archive_path(table: str, block: int) -> str:
+    return f"leaves/{table}/block-{block:07}.bin"
 
 
 def format_index_paths(table: str) -> tuple[str, str]:
@@ -189,15 +218,18 @@ def load_collection(documents: Mapping[str, bytes], patch_order: int = 0) -> Col
     if SETTINGS_PATH not in documents:
         return _load_version_1(documents, patch_order)
     settings = msgspec.json.decode(documents[SETTINGS_PATH], type=CollectionSettings)
-    tables = {}
-    for name in settings.tables:
-        schema_file, index_file = (documents[path] for path in format_index_paths(name))
-        index = decode_table(index_file)
-        leaves = np.empty(index.num_rows, LEAF_DTYPE)
-        for column in (LEAF_DTYPE.names or ()) if len(leaves) else ():
-            leaves[column] = convert_to_numpy(index[column], np.uint32)
-        tables[name] = Table(name, settings, schema_file, leaves)
-    return Collection(settings, tables)
+    tables = {name: Table(name, settings, *_load_index(documents, name)) for name in settings.tables}
+    flat_tables = {name: FlatTable(name, *_load_index(documents, name)) for name in settings.flat_tables}
+    return Collection(settings, tables, flat_tables=flat_tables)
+
+
+def _load_index(documents: Mapping[str, bytes], table: str) -> tuple[bytes, Records]:
+    schema_file, index_file = (documents[path] for path in format_index_paths(table))
+    index = decode_table(index_file)
+    leaves = np.empty(index.num_rows, LEAF_DTYPE)
+    for column in (LEAF_DTYPE.names or ()) if len(leaves) else ():
+        leaves[column] = convert_to_numpy(index[column], np.uint32)
+    return schema_file, leaves
 
 
 def _load_version_1(documents: Mapping[str, bytes], patch_order: int) -> Collection:

@@ -5,16 +5,19 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema
-from skyledger.formats.catalog_schema import format_compatible_schema
+from skyledger.formats.catalog_schema import format_compatible_schema, unify_schemas
 from skyledger.formats.numeric_types import has_untyped_item
 from skyledger.formats.table_leaves import unify_leaf_schemas
 from skyledger.protocol.release import SchemaSample
 from skyledger.release import hats
+from skyledger.specs.pipeline import UNLOCATED_SUFFIX
 from skyledger.system.errors import ReleaseRefusedError
 
 
-def choose_schema(table: str, samples: Sequence[SchemaSample]) -> tuple[pa.Schema, bool]:
-    """Return the table's schema, and whether any leaf has another."""
+def choose_schema(
+    table: str, samples: Sequence[SchemaSample], stage_key: str = "patch", *, is_flat: bool = False
+) -> tuple[pa.Schema, bool]:
+    """Return the table's schema, and whether any leaf has another. `stage_key` is below `pipeline`."""
     distinct: dict[str, tuple[int, pa.Schema]] = {}
     large_columns: dict[str, int] = {}
     for sample in sorted(samples, key=lambda sample: sample.patch):
@@ -29,13 +32,17 @@ def choose_schema(table: str, samples: Sequence[SchemaSample]) -> tuple[pa.Schem
         ]
         raise ReleaseRefusedError(reasons, is_permanent=True)
     try:
+        if is_flat:  # Jobs of different blocks may have equal indexes.
+            schemas = dict(enumerate(schema for _, schema in distinct.values()))
+            return unify_schemas(schemas, dict.fromkeys(large_columns, 0), "schema"), len(distinct) > 1
         schema = unify_leaf_schemas(dict(distinct.values()), large_columns)
         return schema or hats.EMPTY_CATALOG_SCHEMA, len(distinct) > 1
     except ValueError as error:
-        key = "catalog_columns" if table == CATALOG_OUTPUT else f"table_columns.{table}"
+        name = table.removesuffix(UNLOCATED_SUFFIX) if is_flat else table
+        key = "catalog_columns" if name == CATALOG_OUTPUT else f"table_columns.{name}"
         reason = (
             f"table {table!r} has no common schema: {error}; "
-            f"run the patch jobs again in a new campaign that declares pipeline.patch.{key}"
+            f"run its jobs again in a new campaign that declares pipeline.{stage_key}.{key}"
         )
         raise ReleaseRefusedError([reason], is_permanent=True) from error
 

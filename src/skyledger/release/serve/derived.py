@@ -53,19 +53,25 @@ class DerivedFiles:
         async def spool_description() -> dict[str, CatalogFile]:
             return {path: await spool_contents(await asyncio.to_thread(descriptions[path]))}
 
-        async def spool_files(build: _Builder) -> dict[str, CatalogFile]:
-            async with self._builds:
-                files = await build()
-                return {name: await spool_contents(files[name]) for name in files}
-
         if path in (descriptions := list_descriptions(collection)):
             return (await self._files.get_value((release_key, path), spool_description))[path]
         for table in collection.tables.values():
             if found := await asyncio.to_thread(_find_builder, table, path, read_leaves):
                 name, build = found
-                files = await self._files.get_value((release_key, name), partial(spool_files, build))
-                return files.get(path)
+                return await self.open_built_file(release_key, path, build, name)
         return None
+
+    async def open_built_file(
+        self, release_key: Hashable, path: str, build: _Builder, cache_key: str | None = None
+    ) -> CatalogFile | None:
+        """`cache_key` is shared by all the files of `build`."""
+
+        async def spool_files() -> dict[str, CatalogFile]:
+            async with self._builds:
+                files = await build()
+                return {name: await spool_contents(files[name]) for name in files}
+
+        return (await self._files.get_value((release_key, cache_key or path), spool_files)).get(path)
 
 
 def _find_builder(table: Table, path: str, read_leaves: LeafReader) -> tuple[str, _Builder] | None:

@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator, Sequence
 from functools import partial
 from itertools import groupby
 from typing import NamedTuple
+from urllib.parse import unquote
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ from skyledger.client.plans import read_plan
 from skyledger.client.polling import LedgerFollower
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
 from skyledger.formats.columns import convert_to_numpy
+from skyledger.formats.flat_tables import JobKey
 from skyledger.formats.manifest import Manifest, OutputLocations
 from skyledger.ledger.campaign import Campaign
 from skyledger.net.rpc import RpcError
@@ -25,6 +27,8 @@ from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import BlockRecord, Release
 from skyledger.release import hats
 from skyledger.release.accepted import build_summary
+from skyledger.release.archives import read_archive_part, split_archives
+from skyledger.release.collection.flat import FlatTable
 from skyledger.release.collection.model import (
     SETTINGS_PATH,
     Collection,
@@ -38,7 +42,7 @@ from skyledger.release.operations import Operations
 from skyledger.release.serve.cache import LoadingCache
 from skyledger.release.serve.catalog import CatalogFile
 from skyledger.release.serve.derived import DerivedFiles
-from skyledger.specs.stages import Stage
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.system.concurrency import gather_results, run_pipelined
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import InputError, SkyledgerError
@@ -50,8 +54,9 @@ MAX_INDEXED_OUTPUTS = 1 << 21  # Each takes 60 bytes.
 MAX_CACHED_SUMMARIES = 100
 
 
-class _ShardIndex(NamedTuple):
-    patches: IntArray  # Ascending, by job.
+class _BlockIndex(NamedTuple):
+    patches: IntArray  # Ascending, by job. A survey block has one 0.
+    bands: list[str] | None  # By job, in a patch-band block.
     locations: OutputLocations
 
 
@@ -59,7 +64,7 @@ class StoreCaches:
     """What the releases of one server share."""
 
     def __init__(self, tasks: asyncio.TaskGroup) -> None:
-        self.indexes = LoadingCache[_ShardIndex](
+        self.indexes = LoadingCache[_BlockIndex](
             tasks, MAX_INDEXED_OUTPUTS, lambda index: len(index.patches) * len(index.locations.outputs)
         )
         self.summaries = LoadingCache[ReleaseSummary](tasks, MAX_CACHED_SUMMARIES, lambda _: 1)
@@ -125,14 +130,23 @@ class StoredRelease:
     async def open_leaf(self, collection: Collection, patch: int) -> CatalogFile | None:
         if collection.tables[CATALOG_OUTPUT].find_leaf(patch) is None:
             return None
-        return await self._open_output(CATALOG_OUTPUT, patch, collection.settings.patch_order)
+        return await self._open_patch_output(collection, self._spec.graph.get_stage(0), CATALOG_OUTPUT, patch)
 
     async def open_public_file(self, collection: Collection, path: str) -> CatalogFile | None:
-        order, parts = collection.settings.patch_order, hats.parse_partition_path(path)
-        if parts and parts[1].order == order:
-            for name in self._spec.pipeline.catalog_stage.publish:
-                if collection.is_output_file(name, parts[1].pixel, path):
-                    return await self._open_output(name, parts[1].pixel, order)
+        """Only an export has the files of a detector or exposure stage's outputs."""
+        settings, graph, parts = collection.settings, self._spec.graph, hats.parse_partition_path(path)
+        for stage in graph.stages:
+            for name in self._spec.pipeline.stages[stage.name].publish:
+                if stage.dimension is Dimension.SURVEY and _is_output_file(collection, stage, name, {}, path):
+                    return await self._open_output(graph.stage_blocks[stage.name][0], name, 0, None)
+                if stage.dimension.has_patch and parts and parts[1].order == settings.patch_order:
+                    patch, band = parts[1].pixel, unquote(parts[0].rpartition("/band=")[2])
+                    if _is_output_file(collection, stage, name, {"patch": patch, "band": band}, path):
+                        return await self._open_patch_output(collection, stage, name, patch, band)
+        for table in collection.flat_tables.values():
+            if (block := table.find_block(path)) is not None:
+                build = partial(self._build_flat_file, collection, table, block)
+                return await self._caches.derived_files.open_built_file(self.root_digest, path, build)
         if not collection.is_indexed:
             return await self.open_document(path) if path in hats.METADATA_PATHS else None
         return await self._caches.derived_files.open_file(
@@ -142,13 +156,33 @@ class StoredRelease:
     async def _read_document(self, path: str) -> bytes:
         return await (await self.open_document(path)).read_contents()
 
-    async def _open_output(self, name: str, patch: int, order: int) -> CatalogFile | None:
-        shard = int(self._shard_starts.searchsorted(patch << 2 * (INDEX_ORDER - order), "right")) - 1
-        if shard < 0 or (record := self._records[shard]).seal is None:
+    async def _build_flat_file(
+        self, collection: Collection, table: FlatTable, block: int
+    ) -> dict[str, Buffer]:
+        record, stage = self._records[block], self._spec.graph.get_stage(block)
+        buffers = [
+            await read_archive_part(self._client.stores, part, record.holders)
+            for part in split_archives(await self._read_manifest(record), stage, collection.settings)
+            if part.name == table.name
+        ]
+        contents = await asyncio.to_thread(table.merge_archive, block, b"".join(buffers))
+        return {table.format_file_path(block): contents}
+
+    async def _open_patch_output(
+        self, collection: Collection, stage: Stage, name: str, patch: int, band: str | None = None
+    ) -> CatalogFile | None:
+        cell = patch << 2 * (INDEX_ORDER - collection.settings.patch_order)
+        if (shard := int(self._shard_starts.searchsorted(cell, "right")) - 1) < 0:
             return None
-        patches, locations = await self._get_index(shard)
-        job, stop = patches.searchsorted([patch, patch + 1])
-        if job == stop or locations.is_excluded[job]:
+        return await self._open_output(self._spec.graph.stage_blocks[stage.name][shard], name, patch, band)
+
+    async def _open_output(self, block: int, name: str, patch: int, band: str | None) -> CatalogFile | None:
+        if (record := self._records[block]).seal is None:
+            return None
+        patches, bands, locations = await self._get_index(block)
+        jobs = range(*patches.searchsorted([patch, patch + 1]))
+        job = next((job for job in jobs if bands is None or bands[job] == band), None)
+        if job is None or locations.is_excluded[job]:
             return None
         digest = locations.outputs[name].sha256[job].tobytes()
         if not locations.outputs[name].size[job]:  # An empty output is in no pack.
@@ -158,30 +192,36 @@ class StoredRelease:
         return self._open_file(pack, holders).select_range(offset, size, digest)
 
     async def _read_leaves(self, table: Table, leaves: Sequence[int]) -> list[Buffer]:
-        async def read_shard(shard: int, shard_leaves: list[int]) -> Sequence[Buffer]:
-            (patches, locations), holders = await self._get_index(shard), self._records[shard].holders
-            jobs = patches.searchsorted(table.patches[shard_leaves]).tolist()
+        async def read_block(block: int, block_leaves: list[int]) -> Sequence[Buffer]:
+            (patches, _, locations), holders = await self._get_index(block), self._records[block].holders
+            jobs = patches.searchsorted(table.patches[block_leaves]).tolist()
             ranges = [locations.get_range(table.name, job) for job in jobs]
             return await self._run_read(partial(self._client.stores.read_ranges, ranges, holders), holders)
 
         contents: list[Buffer] = []
         groups = groupby(leaves, table.leaves["block"].item)
-        await run_pipelined((read_shard(shard, list(group)) for shard, group in groups), contents.extend)
+        await run_pipelined((read_block(block, list(group)) for block, group in groups), contents.extend)
         return contents
 
-    async def _get_index(self, shard: int) -> _ShardIndex:
-        read_index = partial(self._read_index, self._records[shard])
-        return await self._caches.indexes.get_value((self.root_digest, shard), read_index)
+    async def _get_index(self, block: int) -> _BlockIndex:
+        read_index = partial(self._read_index, self._records[block])
+        return await self._caches.indexes.get_value((self.root_digest, block), read_index)
 
     async def _read_manifest(self, record: BlockRecord) -> Manifest:
         assert record.seal is not None
         read = partial(self._client.stores.read_files, [record.seal.manifest], record.holders)
         return Manifest((await self._run_read(read, record.holders))[0])
 
-    async def _read_index(self, record: BlockRecord) -> _ShardIndex:
+    async def _read_index(self, record: BlockRecord) -> _BlockIndex:
         manifest = await self._read_manifest(record)
-        patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
-        return _ShardIndex(patches, manifest.read_locations(self._spec.pipeline.catalog_stage.publish))
+        stage, patches, bands = self._spec.graph.get_stage(record.block), np.zeros(1, np.int64), None
+        if stage.dimension.has_patch:
+            patches = convert_to_numpy(manifest.read_columns(["patch"])["patch"], np.int64)
+        if stage.dimension is Dimension.PATCH_BAND:
+            bands = manifest.read_columns(["band"])["band"].to_pylist()
+        return _BlockIndex(
+            patches, bands, manifest.read_locations(self._spec.pipeline.stages[stage.name].publish)
+        )
 
     def _open_file(self, file: FileRef, sites: tuple[str, ...]) -> CatalogFile:
         async def read_range(offset: int, size: int) -> Buffer:
@@ -189,6 +229,15 @@ class StoredRelease:
             return (await self._run_read(read, sites))[0]
 
         return CatalogFile(file.size, read_range, file.digest)
+
+
+def _is_output_file(collection: Collection, stage: Stage, name: str, key: JobKey, path: str) -> bool:
+    """Return whether `path` would hold exactly the output `name` of the job with `key`."""
+    if name not in collection.settings.list_stage_tables(stage):
+        return path == collection.settings.format_job_output_path(stage, name, key)
+    table = collection.tables.get(name)
+    leaf = table.find_leaf(int(key["patch"])) if table else None
+    return table is not None and leaf is not None and table.locate_leaf(leaf) == (path, None)
 
 
 class ReleaseWatcher:

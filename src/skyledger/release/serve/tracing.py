@@ -18,8 +18,10 @@ from skyledger.release import layout
 from skyledger.release.operations import Operations
 from skyledger.release.serve.catalog import ReleaseFiles
 from skyledger.release.serve.sky_coverage import SkyCoverage
-from skyledger.release.trace.model import Trace
-from skyledger.release.trace.tracer import Page, Tracer
+from skyledger.release.trace.model import Trace, TracedPatch
+from skyledger.release.trace.source import Page
+from skyledger.release.trace.tracer import Tracer
+from skyledger.specs.stages import Stage
 
 PAGE_IMAGE_COUNT = 100
 PLAN_LIFETIME_S = 600.0
@@ -34,17 +36,21 @@ class ObjectTracer:
         self._tracers: TTLCache[str, Tracer] = TTLCache(1, PLAN_LIFETIME_S)
         self._coverages: TTLCache[str, SkyCoverage] = TTLCache(1, PLAN_LIFETIME_S)
 
-    async def trace_object(self, files: ReleaseFiles, object_id: int, offset: int) -> Trace:
+    async def trace_object(
+        self, files: ReleaseFiles, object_id: int, offset: int
+    ) -> tuple[Trace, dict[str, Stage]]:
+        """Also return the release's stages, by name."""
         async with self._lock:
             tracer = await self._get_tracer(files)
             trace = await tracer.trace_object(object_id, Page(offset, PAGE_IMAGE_COUNT))
-        for image in trace.images:
-            image.exposure = {
-                name: value for name, value in image.exposure.items() if name in self._public_columns
-            }
-            if image.result and (reason := image.result.get("exclusion_reason")):
-                image.result["exclusion_reason"] = redact_credentials(reason)
-        return trace
+        for job in trace.list_jobs():
+            if not isinstance(job, TracedPatch):
+                job.exposure = {
+                    name: value for name, value in job.exposure.items() if name in self._public_columns
+                }
+            if job.result and (reason := job.result.get("exclusion_reason")):
+                job.result["exclusion_reason"] = redact_credentials(reason)
+        return trace, tracer.expander.plan.graph.stages_by_name
 
     async def get_coverage(self, files: ReleaseFiles) -> SkyCoverage:
         """It shares the tracer's plan."""

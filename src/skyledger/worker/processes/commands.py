@@ -76,7 +76,9 @@ class CommandCall(IsolatedCall):
         child.start_program(
             await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory)),
             config.max_file_bytes,
-            output_names=[config.get_file_name(name) for name in config.outputs if name != LOG_OUTPUT],
+            output_names=[
+                config.get_file_name(name) for name in config.returned_outputs if name != LOG_OUTPUT
+            ],
             environment=self._context.fork_server.build_environment(pipeline, batch.stage_name),
             context=get_tracing_context(pipeline, batch.stage_name),
             searches_path=child.name == (config.command or ())[0],
@@ -116,7 +118,7 @@ def _check_exit(config: StageSpec, child: ChildProcess, outcome: Exit, log: str)
 
 def _measure_outputs(config: StageSpec, child: ChildProcess) -> int:
     byte_count = 0
-    for name in config.outputs:
+    for name in config.returned_outputs:
         with contextlib.suppress(OSError):  # `_read_results` reports it.
             byte_count += (child.scratch_directory / config.get_file_name(name)).stat().st_size
     return byte_count
@@ -149,7 +151,7 @@ def _read_results(config: StageSpec, batch: Batch, directory: Path, log: str, by
     try:
         check_output_size(byte_count)
         return converter.convert_job_results(
-            np.arange(1), [{name: read_output(name) for name in config.outputs}]
+            np.arange(1), [{name: read_output(name) for name in config.returned_outputs}]
         )
     except Exception as error:  # This is the worker's process, which no contents of a file may end.
         return converter.convert_job_results(np.arange(1), [error])

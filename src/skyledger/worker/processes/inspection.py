@@ -16,7 +16,6 @@ from skyledger.pipeline.loader import (
     load_function,
 )
 from skyledger.protocol.resources import Resources, convert_to_mib
-from skyledger.specs.pipeline import SYNTHETIC_MODULE
 from skyledger.system.errors import InfrastructureError, InputError
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
@@ -34,7 +33,7 @@ async def load_stages(
             config = pipeline.spec.stages[name]
             if config.command:
                 stages[name] = await asyncio.to_thread(load_command, name, config, directory)
-            elif config.module_name == SYNTHETIC_MODULE:  # Part of skyledger.
+            elif config.is_builtin:
                 stages[name] = await asyncio.to_thread(load_function, name, config)
             else:
                 stages[name] = await inspect_function(pipeline, name, fork_server)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from skyledger.plan.arrays import FloatArray
 from skyledger.plan.healpix import compute_cell_side, compute_centers
 from skyledger.plan.map_projection import format_points, project_cells
 from skyledger.plan.sphere import compute_unit_vectors, quantize_angles
@@ -15,6 +16,7 @@ MAX_MAP_CELLS = 3000
 EXAMPLE_ROW_COUNT = 30
 
 _PADDING = 70  # For the grid's labels.
+_MARKER_RADIUS = 14  # A ring marks a field that is smaller than this, in a map of `MAP_SIZE`.
 
 
 class Cone(NamedTuple):
@@ -61,6 +63,8 @@ def build_coverage_map(table: Table, search_url: str) -> list[Markup]:
             projected.polygons, opacities, patches, selectors, strict=True
         )
     ]
+    markers = _build_markers(projected.polygons, [f"{search_url}?patch={patch}" for patch in patches])
+    shapes += markers
     for lines, (dx, dy) in ((projected.meridians, (0, 45)), (projected.parallels, (-10, -8))):
         for line in lines:
             x, y = line.label_position
@@ -71,6 +75,7 @@ def build_coverage_map(table: Table, search_url: str) -> list[Markup]:
     caption = (
         "ICRS, with east to the left. A stronger color means more objects. Select a cell to search there."
     )
+    caption += " A ring marks a field that is too small to see." * bool(markers)
     if "polygon.partial" in selectors:
         caption += (
             f" A cell is {4**depth:,} patches. In an orange one, some are excluded, unobserved or empty."
@@ -79,3 +84,17 @@ def build_coverage_map(table: Table, search_url: str) -> list[Markup]:
         build_element("svg", *shapes, viewBox=view_box, aria_label="Map of the catalog's sky coverage"),
         build_element("p.note", caption),
     ]
+
+
+def _build_markers(polygons: FloatArray, urls: list[str]) -> list[Markup]:
+    """Return a ring around each cell that has no others nearby with which it would span `_MARKER_RADIUS`."""
+    centers, markers = polygons.mean(axis=1), []
+    lows, highs, is_open = polygons.min(axis=1), polygons.max(axis=1), np.ones(len(polygons), np.bool_)
+    for index, (x, y) in enumerate(centers.tolist()):
+        if is_open[index]:
+            is_near = np.abs(centers - centers[index]).max(axis=1) <= _MARKER_RADIUS
+            is_open &= ~is_near
+            if (highs[is_near].max(axis=0) - lows[is_near].min(axis=0)).max() < _MARKER_RADIUS:
+                ring = build_element("circle", cx=f"{x:.1f}", cy=f"{y:.1f}", r=_MARKER_RADIUS)
+                markers.append(build_element("a", ring, href=urls[index], tabindex=-1))
+    return markers

@@ -106,14 +106,14 @@ class PageHandlers:
     async def show_object(self, request: web.Request, catalog: Catalog) -> web.StreamResponse:
         try:
             object_id, offset = _parse_integer(request, "id"), _parse_integer(request, "offset", "0")
-            trace = await self._tracer.trace_object(catalog.files, object_id, offset)
+            trace, stages = await self._tracer.trace_object(catalog.files, object_id, offset)
         except InputError as error:
             return await send_page(
                 request, objects.render_missing_object(catalog.files.campaign, str(error)), 404
             )
         result = await self._searcher.read_object(catalog, object_id)
         page = objects.render_object(
-            trace, offset, catalog.collection.settings, result.fields, *_list_rows(result)
+            trace, offset, catalog.collection, result.fields, _list_rows(result)[0], stages
         )
         return await send_page(request, page)
 

@@ -1,12 +1,15 @@
 """The results of a search around a position, and one object with its exposures."""
 
 from collections.abc import Mapping, Sequence
+from itertools import zip_longest
 from pathlib import PurePosixPath
+from urllib.parse import quote
 
 import pyarrow as pa
 
+from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.plan.search import compute_separations
-from skyledger.release.collection.model import CollectionSettings
+from skyledger.release.collection.model import Collection, CollectionSettings
 from skyledger.release.serve.cone import ConeQuery
 from skyledger.release.serve.pages.markup import (
     Markup,
@@ -20,11 +23,21 @@ from skyledger.release.serve.pages.markup import (
     build_table,
 )
 from skyledger.release.serve.sky_coverage import SkyGaps
-from skyledger.release.trace.model import Trace
+from skyledger.release.trace.model import Trace, TracedImage, TracedJob, TracedPatch
+from skyledger.specs.stages import Stage
 from skyledger.tables.arrow import get_column_metadata
 
 MAX_LISTED_OBJECTS = 200
 MAX_LISTED_EXCLUDED_JOBS = 5
+
+_KEY_LABELS = {"Exposure": "exposure_id", "Detector": "detector", "Patch": "patch", "Band": "band"}
+_RESULT_LABELS = {
+    "Outcome": "outcome",
+    "Reason": "exclusion_reason",
+    "Site": "site",
+    "Pipeline version": "pipeline_version",
+    "Reused from": "reused_from",
+}
 
 Row = Mapping[str, str]  # Text by column name.
 
@@ -113,51 +126,101 @@ def build_results(
 
 
 def render_object(
-    trace: Trace, offset: int, settings: CollectionSettings, fields: Sequence[pa.Field], row: Row
+    trace: Trace,
+    offset: int,
+    collection: Collection,
+    fields: Sequence[pa.Field],
+    row: Row,
+    stages: Mapping[str, Stage],
 ) -> str:
-    patch, result = trace.patches[0].patch, trace.patches[0].result or {}
-    definitions: dict[str, object] = {
-        "Patch": patch,
-        "Site": result["site"],
-        "Pipeline version": result["pipeline_version"],
-        "Images used": f"{result['input_count']:,}",
-    }
-    for name in settings.output_suffixes:
-        label = f"Download, {result['outputs'][name]['size']:,} B"
-        path = settings.format_output_path(name, patch)
-        definitions[name] = build_element(
-            "a", label, href=path, download=f"{name}-{PurePosixPath(path).name}"
+    values = ((build_element("span.name", _format_label(field)), row[field.name]) for field in fields)
+    patch_job: TracedJob | TracedPatch = trace.stages[0].jobs[0] if trace.stages else trace.patches[0]
+    stage = next(stage for stage in stages.values() if stage.has_catalog)
+    sections = [
+        build_section(
+            "Patch job", build_definitions(_describe_patch_job(trace, patch_job, stage, collection).items())
         )
-    names = list(dict.fromkeys(name for image in trace.images for name in image.exposure))
-    images = [
-        (
-            image.exposure_id,
-            image.detector,
-            image.band,
-            *(
-                (image.result or {}).get(key, "")
-                for key in ("outcome", "exclusion_reason", "site", "pipeline_version")
-            ),
-            *(image.exposure.get(name, "") for name in names),
-        )
-        for image in trace.images
     ]
-    headers = ["Exposure", "Detector", "Band", "Outcome", "Reason", "Site", "Pipeline version", *names]
-    links = [build_link("First images", f"object?id={trace.object_id}")] * bool(offset)
+    if trace.images:
+        caption = "The detector images that overlap the object's patch or its input margin."
+        sections.append(
+            build_section("Exposures", build_element("p.note", caption), _build_job_table(trace.images))
+        )
+    for traced in trace.stages[1:]:
+        note = build_element("p.note", f"The object derives from {traced.describe_extent()}.")
+        stage = stages[traced.name]
+        downloads = [_build_downloads(job, stage, collection.settings) for job in traced.jobs]
+        sections.append(build_section(f"Stage {traced.name}", note, _build_job_table(traced.jobs, downloads)))
+    noun = "jobs" if trace.stages else "images"
+    links = [build_link(f"First {noun}", f"object?id={trace.object_id}")] * bool(offset)
     if trace.next_offset is not None:
-        links.append(build_link("Next images", f"object?id={trace.object_id}&offset={trace.next_offset}"))
-    caption = "The detector images that overlap the object's patch or its input margin."
+        links.append(build_link(f"Next {noun}", f"object?id={trace.object_id}&offset={trace.next_offset}"))
     return _render_page(
         f"Object {trace.object_id}",
         trace.campaign,
-        build_table(["Column", "Value"], ((_format_label(field), row[field.name]) for field in fields)),
-        build_section("Patch job", build_definitions(definitions.items())),
-        build_section(
-            "Exposures",
-            build_element("p.note", caption),
-            build_table(headers, images),
-            build_element("nav", *links),
-        ),
+        build_table(["Column", "Value"], values),
+        *sections,
+        build_element("nav", *links),
+    )
+
+
+def _describe_patch_job(
+    trace: Trace, job: TracedJob | TracedPatch, stage: Stage, collection: Collection
+) -> dict[str, object]:
+    result = job.result or {}
+    origin, version = result.get("reused_from"), result["pipeline_version"]
+    code_digest = (trace.reused_code_digests.get(origin, {}) if origin else trace.code_digests).get(version)
+    definitions: dict[str, object] = {
+        "Patch": job.patch,
+        "Site": result["site"],
+        "Pipeline version": version,
+        "Code digest": code_digest,
+        "Reused from": origin,
+        "Inputs" if trace.stages else "Images used": f"{result['input_count']:,}",
+    }
+    for name, table in collection.tables.items():
+        if name != CATALOG_OUTPUT and job.patch is not None:
+            leaf = table.find_leaf(job.patch)
+            definitions[f"Table {name}"] = (
+                f"{0 if leaf is None else table.leaves['row_count'][leaf]:,} rows in this patch"
+            )
+    definitions |= _build_downloads(job, stage, collection.settings)
+    return {name: value for name, value in definitions.items() if value is not None and value != ""}
+
+
+def _build_downloads(
+    job: TracedJob | TracedPatch, stage: Stage, settings: CollectionSettings
+) -> dict[str, Markup]:
+    """Link to the job's published outputs, by name. Only an export has those of detectors and exposures."""
+    outputs, links = (job.result or {}).get("outputs"), dict[str, Markup]()
+    if not outputs or "exposure_id" in stage.dimension.key_columns:
+        return links
+    key = job.describe_key() if isinstance(job, TracedJob) else {"patch": job.patch}
+    for name in settings.stage_outputs.get(stage.name, settings.output_suffixes):
+        path, label = (
+            settings.format_job_output_path(stage, name, key),
+            f"Download, {outputs[name]['size']:,} B",
+        )
+        links[name] = build_element(
+            "a", label, href=quote(path, "/="), download=f"{name}-{PurePosixPath(path).name}"
+        )
+    return links
+
+
+def _build_job_table(
+    jobs: Sequence[TracedImage | TracedJob], downloads: Sequence[Mapping[str, Markup]] = ()
+) -> Markup:
+    """Omit the columns that no job has."""
+    rows = []
+    for job, links in zip_longest(jobs, downloads, fillvalue=None):
+        assert job is not None
+        cells = {label: getattr(job, name, None) for label, name in _KEY_LABELS.items()}
+        cells |= {label: (job.result or {}).get(name) for label, name in _RESULT_LABELS.items()}
+        rows.append({**job.exposure, **cells, **(links or {})})
+    labels = dict.fromkeys([*_KEY_LABELS, *_RESULT_LABELS, *(label for row in rows for label in row)])
+    headers = [label for label in labels if any(row.get(label) is not None for row in rows)]
+    return build_table(
+        headers, (["" if row.get(label) is None else row[label] for label in headers] for row in rows)
     )
 
 

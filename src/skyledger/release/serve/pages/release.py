@@ -5,12 +5,15 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.table_leaves import is_dependent_table
+from skyledger.plan.healpix import compute_cells
 from skyledger.release import hats
 from skyledger.release.accounting.descriptions import describe_row_accounts
+from skyledger.release.collection.flat import FlatTable
 from skyledger.release.collection.model import Collection, Table
 from skyledger.release.layout import EXCLUSIONS_PATH, ReleaseSummary, is_candidate_name
 from skyledger.release.serve.catalog import ReleaseFiles
@@ -53,12 +56,18 @@ def render_release(
 ) -> str:
     """Render the page at `url`. `area` is in square degrees. `exclusions` start exclusions.jsonl."""
     catalog, prefix = collection.tables[CATALOG_OUTPUT], f"./{summary.public_name}"
+    job_counts, catalog_stage = (
+        summary.job_counts or {},
+        collection.settings.table_stages.get(CATALOG_OUTPUT, ""),
+    )
+    tables: list[Table | FlatTable] = [*collection.tables.values()]
+    tables += (table for table in collection.flat_tables.values() if table.row_count)
     counts = {
         "Objects": f"{summary.catalog_row_count:,}",
         "Area of the images used": _format_area(area),
         "Exposures in the campaign" if summary.is_candidate else "Exposures": f"{summary.exposure_count:,}",
-        "Detector images": f"{summary.image_job_count:,}",
-        "Sky patches": f"{summary.patch_job_count:,}",
+        "Detector images": f"{next(iter(job_counts.values()), summary.image_job_count):,}",
+        "Sky patches": f"{job_counts.get(catalog_stage, summary.patch_job_count):,}",
         "Excluded jobs": f"{summary.excluded_job_count:,}",
     }
     sky_map = [build_element("p", "The catalog has no rows.")]
@@ -68,7 +77,7 @@ def render_release(
         f"{'Candidate' if summary.is_candidate else 'Release'} {summary.campaign}",
         [build_link("All releases", "./")],
         *build_candidate_notices(summary.public_name),
-        *map(build_alert, filter(None, [summary.describe_missing_shards()])),
+        *map(build_alert, filter(None, [summary.describe_missing_shards(), summary.describe_lone_site()])),
         build_element("p", "A sky survey catalog, in which every object can be traced to its exposures."),
         build_definitions(counts.items()),
         build_element(
@@ -83,9 +92,8 @@ def render_release(
             build_form(f"{prefix}/object", "Show object", [("object_id", "id", "")]),
         ),
         build_section("Use it from Python", *_build_examples(collection, url, cone)),
-        build_section(
-            "Tables and columns", *(_describe_table(table, summary) for table in collection.tables.values())
-        ),
+        build_section("Tables and columns", *(_describe_table(table, summary, prefix) for table in tables)),
+        *_describe_stages(summary, collection),
         *_describe_dropped_rows(summary),
         build_section("Exclusions", *_describe_exclusions(summary, exclusions, prefix)),
     )
@@ -96,6 +104,19 @@ def _format_area(area: float | None) -> str:
         return "not yet known"
     rounded = float(f"{area:.2g}")  # The estimate's precision.
     return f"about {rounded:,.{max(0, 1 - math.floor(math.log10(rounded or 10)))}f} deg²"
+
+
+def _describe_stages(summary: ReleaseSummary, collection: Collection) -> list[Markup]:
+    settings, rows = collection.settings, []
+    for stage, job_count in (summary.job_counts or {}).items() if settings.table_stages else ():
+        tables = (name for name, owner in settings.table_stages.items() if owner == stage)
+        names = [
+            name for name in tables if name in collection.tables or collection.flat_tables[name].row_count
+        ]
+        rerun_count = (summary.rerun_job_counts or {}).get(stage)
+        jobs = f"{job_count:,}" + ("" if rerun_count is None else f", of which {rerun_count:,} ran again")
+        rows.append((stage, jobs, ", ".join([*names, *settings.stage_outputs.get(stage, ())])))
+    return [build_section("Stages", build_table(["Stage", "Jobs", "Publishes"], rows))] if rows else []
 
 
 def _describe_dropped_rows(summary: ReleaseSummary) -> list[Markup]:
@@ -117,7 +138,16 @@ def _build_examples(collection: Collection, url: str, cone: coverage.Cone) -> li
             options = margin + _format_lsdb_columns(table)
             lines.append(f'\ntable = lsdb.open_catalog("{url}/{hats.format_table_directory(name)}"{options})')
             if is_dependent_table(name, table.schema):
-                lines.append('print(cone.join(table, left_on="object_id", right_on="object_id").compute())')
+                # lsdb refuses to join catalogs that do not overlap.
+                patch = compute_cells(
+                    np.array([cone.ra]), np.array([cone.dec]), collection.settings.patch_order
+                )
+                left, action = (
+                    ("catalog", "head") if table.find_leaf(patch.item()) is None else ("cone", "compute")
+                )
+                lines.append(
+                    f'print({left}.join(table, left_on="object_id", right_on="object_id").{action}())'
+                )
     pyvo_source = (
         f'import pyvo\n\nservice = pyvo.dal.SCSService("{url}/cone?")\n'
         f"print(service.search(({cone.ra}, {cone.dec}), radius={cone.radius_arcsec} / 3600).to_table())"
@@ -144,7 +174,7 @@ def _is_struct_list(column_type: pa.DataType) -> bool:
     return hasattr(column_type, "value_type") and bool(pa.types.is_struct(column_type.value_type))
 
 
-def _describe_table(table: Table, summary: ReleaseSummary) -> Markup:
+def _describe_table(table: Table | FlatTable, summary: ReleaseSummary, prefix: str) -> Markup:
     rows, row_count = [], summary.catalog_row_count if table.name == CATALOG_OUTPUT else table.row_count
     for field in table.schema:
         metadata = get_column_metadata(field)
@@ -155,6 +185,7 @@ def _describe_table(table: Table, summary: ReleaseSummary) -> Markup:
         build_element(
             "summary", build_element("b", table.name), f": {row_count:,} rows, {len(rows):,} columns"
         ),
+        *([_list_flat_files(table, prefix)] if isinstance(table, FlatTable) else []),
         build_element(
             "input",
             type="search",
@@ -167,6 +198,13 @@ def _describe_table(table: Table, summary: ReleaseSummary) -> Markup:
     )
 
 
+def _list_flat_files(table: FlatTable, prefix: str) -> Markup:
+    paths = map(table.format_file_path, table.blocks)
+    links = (build_link(path.rpartition("/")[2], f"{prefix}/{path}") for path in paths)
+    text = f"It is not partitioned by position, and has {len(table.blocks):,} Parquet file(s)."
+    return build_element("details", build_element("summary", text), build_element("nav", *links))
+
+
 def _describe_exclusions(
     summary: ReleaseSummary, exclusions: Sequence[dict[str, Any]], prefix: str
 ) -> list[Markup]:
@@ -174,9 +212,7 @@ def _describe_exclusions(
         return [build_element("p", "No image or patch was excluded.")]
     rows = [
         (
-            ("patch {patch}" if "patch" in item else "exposure {exposure_id}, detector {detector}").format(
-                **item
-            ),
+            _format_job(item),
             build_element("span.prose", item["reason"]),
             item["excluded_by"],
         )
@@ -190,3 +226,8 @@ def _describe_exclusions(
         build_element("p", text, build_link("Download the list", f"{prefix}/{EXCLUSIONS_PATH}")),
         build_table(["Job", "Reason", "Excluded by"], rows),
     ]
+
+
+def _format_job(exclusion: dict[str, Any]) -> str:
+    names = (name for name in ("stage", "exposure_id", "detector", "patch", "band") if name in exclusion)
+    return ", ".join(f"{name.removesuffix('_id')} {exclusion[name]}" for name in names)
