@@ -71,7 +71,7 @@ def test_catalog_that_would_conflict_fails_its_attempt(run_patches, catalog, cat
 
 
 def test_leaf_above_the_limit_of_an_output_fails_its_attempt(run_patches, monkeypatch):
-    monkeypatch.setattr("skyledger.worker.results.MAX_OUTPUT_BYTES", 100_000)
+    monkeypatch.setattr("skyledger.worker.failures.MAX_OUTPUT_BYTES", 100_000)
     site = run_patches([{"stamp": [random.Random(1).randbytes(size)]} for size in (200_000, 1)])
     assert site.list_done_jobs(PATCH_BLOCK) == [1]
     assert "output 'catalog': got " in site.get_failure_messages()[0]
