@@ -80,7 +80,7 @@ def test_leaf_above_the_limit_of_an_output_fails_its_attempt(run_patches, monkey
 def test_leaf_that_its_conversion_takes_above_the_limit_fails_its_attempt(monkeypatch):
     leaves = {0: LeafSummary(row_count=1, schema_id=1)}
     results = Results(np.arange(1), {"catalog": join_values([b"leaf"])}, leaves=leaves)
-    monkeypatch.setattr("skyledger.worker.results.MAX_OUTPUT_BYTES", 8)
+    monkeypatch.setattr("skyledger.worker.failures.MAX_OUTPUT_BYTES", 8)
     monkeypatch.setattr("skyledger.worker.schemas.convert_leaf", lambda leaf, _: leaf * 3)
     converted = convert_results(mock.Mock(provenance={"patch": [7]}), results, mock.Mock(schema_id=2))
     assert "got 12 bytes; the limit is 8" in converted.failures[0]
