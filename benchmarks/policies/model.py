@@ -48,7 +48,7 @@ class Model:
         self._calls: list[tuple[float, int, Callable[[], None]]] = []
         self._depths = [compute_depth(graph, shard) for shard in range(graph.shard_count)]
         self._median_depth = statistics.median(self._depths)
-        sizes = resolve_output_sizes(config)
+        sizes = resolve_output_sizes(config, plan.graph)
         self.input_bytes = int(options.time_scale * sum(map(sizes["image"].get, plan.pipeline.patch.inputs)))
         self._published_bytes = int(options.time_scale * sizes["patch"]["catalog"])
         patch_job_count = sum(map(self._scale_patch_jobs, range(graph.shard_count), graph.job_counts))

@@ -7,6 +7,7 @@ import pytest
 
 from skyledger.cli.main import main
 from tests.plan.plans import write_campaign
+from tests.plan.stage_plans import SEVEN_STAGES, SMALL_SURVEY
 
 VISITS = "expnum,ra,dec\n" + "".join(f"{index},{index * 3},-30\n" for index in range(20))
 
@@ -87,3 +88,41 @@ def test_slow_links_carry_less_frontier_and_need_more_storage(tmp_path, capsys):
     assert all(link["total_bytes"] < 15e6 / 8 * 3600 < fast_links[0]["total_bytes"] for link in slow_links)
     assert fast_site["peak_storage_bytes"] < slow_site["peak_storage_bytes"]
     assert run_plan_command(tmp_path, visits, "--link-mbit-s", "15") == 2
+
+
+def run_stage_plan_command(directory, stages, *options):
+    path = directory / "campaign.toml"
+    path.write_text(f'name = "test"\n{SMALL_SURVEY}\n{stages}')
+    with pytest.raises(SystemExit) as exit_info:
+        main(["plan", str(path), *options])
+    return exit_info.value.code
+
+
+def test_json_has_jobs_and_bytes_by_stage_and_phase(tmp_path, capsys):
+    assert run_stage_plan_command(tmp_path, SEVEN_STAGES, "--json") == 0
+    summary = json.loads(capsys.readouterr().out)
+    assert list(summary["job_counts"].items())[:3] == [("calibrate", 24), ("summarize", 24), ("fit", 1)]
+    for name, job_count in summary["job_counts"].items():
+        assert sum(site["job_counts"][name] for site in summary["sites"].values()) == job_count
+    calibrate = summary["stages"]["calibrate"]
+    assert (calibrate["output_bytes"], calibrate["published_bytes"]) == (24 * 32, 24 * 16)
+    assert [phase["replica_bytes"] for phase in summary["phases"][:3]] == [24 * 16, 24 * 32, 64]
+    reprocessing_sites = [site for site in summary["sites"].values() if site["job_counts"]["reprocess"]]
+    remote_count = sum(not site["job_counts"]["fit"] for site in reprocessing_sites)
+    assert summary["phases"][3]["barrier_input_bytes"] == 64 * remote_count > 0
+    assert summary["unsized_outputs"] == []
+
+
+def test_text_draws_the_phases_with_retained_bytes(tmp_path, capsys):
+    stages = SEVEN_STAGES.replace('["reprocess.image"]', '["pixels.stars", "fit.zero_points"]')
+    stages = (
+        stages.replace('"reprocess.image", ', "")
+        + '[pipeline.synthetic.stages.pixels]\nrepeats = "calibrate"'
+    )
+    stages = re.sub(r"(?s)\[pipeline.synthetic.stages.reprocess\].*?\n\n", "", stages)
+    assert run_stage_plan_command(tmp_path, stages) == 0
+    text = " ".join(capsys.readouterr().out.split())
+    assert re.search(
+        r"Phase 2 .* fit <- summarize.visit 1 survey job, .* Phase 3 .* pixels <- raw images", text
+    )
+    assert "repeats calibrate, 768 bytes written, 384 bytes retained" in text

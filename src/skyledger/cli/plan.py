@@ -14,14 +14,17 @@ from skyledger.cli.common import JsonOption, print_json, reject_nan
 from skyledger.config.campaign import CampaignConfig, OutputSizes, load_campaign
 from skyledger.config.loading import read_toml
 from skyledger.config.scenario import load_scenario
+from skyledger.config.synthetic import SyntheticPipeline
 from skyledger.pipeline.synthetic.imaging import get_output_dtypes
 from skyledger.plan.builder import plan_survey
 from skyledger.plan.forecast import Conditions, add_forecast
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import encode_plan
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.survey import load_campaign_survey
 from skyledger.plan.tables.exposure_table import TableSummary
-from skyledger.plan.workload import LinkTraffic, SiteWorkload, predict_workload
+from skyledger.plan.workload import LinkTraffic, PhaseTraffic, SiteWorkload, StageWorkload, predict_workload
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
 
@@ -41,6 +44,9 @@ class PlanSummary(msgspec.Struct):
     block_count: int
     plan_bytes: int
     unsized_outputs: list[str]  # As "stage.name". Byte counts omit them.
+    job_counts: dict[str, int]  # By stage.
+    stages: dict[str, StageWorkload]
+    phases: list[PhaseTraffic]
     sites: dict[str, SiteWorkload]
     links: dict[str, LinkTraffic]
 
@@ -72,7 +78,10 @@ def show_plan(
         print_json(summary)
     else:
         console = Console(markup=False, emoji=False, highlight=False)
-        console.print(_build_label_table(_describe_inputs(summary)), "", _build_site_table(summary), "")
+        console.print(_build_label_table(_describe_inputs(summary)), "")
+        if len(summary.stages) > 2:
+            console.print(_draw_phases(summary), "")
+        console.print(_build_site_table(summary), "")
         console.print(_build_label_table(_describe_workload(summary)))
 
 
@@ -87,8 +96,8 @@ def _read_conditions(path: Path) -> Conditions:
 def summarize_campaign(config: CampaignConfig, conditions: Conditions) -> PlanSummary:
     survey = load_campaign_survey(config)
     plan = plan_survey(survey, config)
-    sizes = resolve_output_sizes(config)
-    sites, links = predict_workload(plan.graph, plan.pipeline, config.shares, sizes)
+    sizes = resolve_output_sizes(config, plan.graph)
+    sites, links, stages, phases = predict_workload(plan.graph, plan.pipeline, config.shares, sizes)
     if (
         conditions.duration_s == math.inf
         and conditions.slot_count
@@ -115,22 +124,76 @@ def summarize_campaign(config: CampaignConfig, conditions: Conditions) -> PlanSu
         block_count=plan.graph.block_count,
         plan_bytes=len(encode_plan(plan)),
         unsized_outputs=[
-            *(f"image.{name}" for name in plan.pipeline.image.outputs if name not in sizes.get("image", {})),
-            *(f"patch.{name}" for name in plan.pipeline.patch.outputs if name not in sizes.get("patch", {})),
+            f"{stage.name}.{name}"
+            for stage in plan.graph.stages
+            for name in plan.pipeline.stages[stage.name].returned_outputs
+            if name not in sizes[stage.name] and not (stage.repeats or stage.gathers)
         ],
+        job_counts=plan.graph.stage_job_counts,
+        stages=stages,
+        phases=phases,
         sites=sites,
         links=links,
     )
 
 
-def resolve_output_sizes(config: CampaignConfig) -> OutputSizes:
-    sizes, synthetic = config.output_bytes, config.pipeline.synthetic
-    if synthetic is None:
-        return sizes
+def resolve_output_sizes(config: CampaignConfig, graph: BlockGraph) -> OutputSizes:
+    """Add the sizes that the file implies: of synthetic outputs, second instances and gathered tables."""
+    implied = _estimate_synthetic_sizes(config.pipeline.synthetic) if config.pipeline.synthetic else {}
+    sizes: OutputSizes = {}
+    for stage in graph.stages:
+        if source := stage.repeats or stage.gathers:
+            scale = graph.stage_job_counts[source] / graph.stage_job_counts[stage.name]
+            implied[stage.name] = {name: size * scale for name, size in sizes[source].items()}
+        sizes[stage.name] = implied.get(stage.name, {}) | config.output_bytes.get(stage.name, {})
+    return sizes
+
+
+def _estimate_synthetic_sizes(synthetic: SyntheticPipeline) -> OutputSizes:
+    def estimate_leaf_bytes(row_count: int) -> float:
+        return 1500 + 28 * row_count  # A fit to journal/parquet-encodings.md.
+
+    if synthetic.stages:
+        return {
+            name: {
+                **stage.output_bytes,
+                **dict.fromkeys(stage.table_outputs, estimate_leaf_bytes(stage.rows_per_job)),
+            }
+            for name, stage in synthetic.stages.items()
+        }
     dtypes = get_output_dtypes(synthetic.image_pixels, synthetic.image_bytes)
-    image = {name: dtype.itemsize for name, dtype in dtypes.items()}
-    patch = {"catalog": 1500 + 28 * synthetic.rows_per_patch}  # A fit to journal/parquet-encodings.md.
-    return {"image": image | sizes.get("image", {}), "patch": patch | sizes.get("patch", {})}
+    return {
+        "image": {name: dtype.itemsize for name, dtype in dtypes.items()},
+        "patch": {"catalog": estimate_leaf_bytes(synthetic.rows_per_patch)},
+    }
+
+
+def _draw_phases(summary: PlanSummary) -> Table:
+    """Draw each stage with an arrow from its inputs, and a line at each barrier."""
+    table = Table.grid(Column(no_wrap=True), Column(overflow="fold"), padding=(0, 2))
+    for phase, traffic in enumerate(summary.phases):
+        copied_bytes = traffic.barrier_input_bytes + traffic.local_input_bytes + traffic.replica_bytes
+        table.add_row(f"== Phase {phase} ==", f"copies {decimal(copied_bytes)} between sites", style="bold")
+        for name, stage in summary.stages.items():
+            if stage.phase == phase:
+                table.add_row(name, _describe_stage(stage))
+    return table
+
+
+def _describe_stage(stage: StageWorkload) -> str:
+    inputs = ["raw images"] * (stage.dimension is Dimension.DETECTOR) + stage.inputs
+    sizes = {
+        "written": stage.output_bytes,
+        "published": stage.published_bytes,
+        "retained": stage.retained_bytes,
+    }
+    facts = [
+        f"{stage.job_count:,} {stage.dimension} job{'s' * (stage.job_count != 1)}",
+        *[f"repeats {stage.repeats}"] * bool(stage.repeats),
+        *(f"{decimal(size)} {label}" for label, size in sizes.items() if size),
+        *["needs approval"] * stage.needs_approval,
+    ]
+    return f"<- {', '.join(inputs)}\n   {', '.join(facts)}"
 
 
 def _describe_inputs(summary: PlanSummary) -> dict[str, str]:
@@ -213,7 +276,7 @@ def _build_site_table(summary: PlanSummary) -> Table:
     table = Table("Site", *(Column(header, justify="right") for header in headers), box=None, pad_edge=False)
     for name, site in summary.sites.items():
         counts = (site.image_job_count, site.patch_job_count)
-        share = sum(counts) / (summary.image_job_count + summary.patch_job_count)
+        share = sum(site.job_counts.values()) / sum(summary.job_counts.values())
         sizes = (site.output_bytes, site.published_bytes, site.sent_bytes)
         table.add_row(name, *(f"{count:,}" for count in counts), f"{share:.1%}", *map(_format_bytes, sizes))
     return table

@@ -9,6 +9,9 @@ FloatArray = NDArray[np.floating[Any]]
 IntArray = NDArray[np.integer[Any]]
 BoolArray = NDArray[np.bool_]
 
+# Values that lie this close together are marked in a table, which is several times faster than sorting them.
+_MIN_DENSE_VALUES = 2000
+_MAX_SPAN_PER_VALUE = 16
 _FIBONACCI_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -25,6 +28,12 @@ def split_chunks(values: IntArray, chunk_size: int) -> list[IntArray]:
 
 def sort_unique(values: IntArray) -> IntArray:
     """Equivalent to `np.unique`, whose hash table is much slower than a vectorised sort of integers."""
+    if len(values) >= _MIN_DENSE_VALUES:
+        first = values.min()
+        if (span := int(values.max()) - int(first) + 1) <= _MAX_SPAN_PER_VALUE * len(values):
+            is_present = np.zeros(span, np.bool_)
+            is_present[np.subtract(values, first, dtype=np.intp, casting="unsafe")] = True
+            return np.asarray(np.flatnonzero(is_present).astype(values.dtype) + first)
     values = np.sort(values)
     is_first = np.ones(len(values), np.bool_)
     is_first[1:] = values[1:] != values[:-1]

@@ -18,6 +18,7 @@ class ImageClassifier:
     def __init__(self, plan: Plan, blocks: list[int]) -> None:
         self._plan = plan
         self._box_labels: dict[int, IntArray] = {}  # By face.
+        self._extent_labels: dict[Extent, int] = {}
         readers = dict.fromkeys(plan.graph.image_shards[block] for block in blocks)
         self._labels = {item: label for label, item in enumerate(readers)}
         # Indexed by label and site code. The last label stands for all other readers.
@@ -65,8 +66,13 @@ class ImageClassifier:
 
     def _label_extents(self, extents: Sequence[Extent]) -> IntArray:
         """Return a non-negative label for the readers of each extent."""
-        readers = self._plan.shards.find_readers(extents, self._plan.shards.max_order)
-        return np.array([self._labels.get(item, len(self._labels)) for item in readers])
+        shards, known = self._plan.shards, self._extent_labels
+        if new_extents := [extent for extent in extents if extent not in known]:
+            readers = shards.find_readers(new_extents, shards.max_order)
+            known.update(
+                zip(new_extents, (self._labels.get(item, len(self._labels)) for item in readers), strict=True)
+            )
+        return np.fromiter(map(known.__getitem__, extents), np.int64, len(extents))
 
     def _classify_labels(self, labels: IntArray, exposure_index: IntArray) -> IntArray:
         if (site_codes := self._plan.exposures.site_codes) is not None:

@@ -54,6 +54,7 @@ def add_forecast(
             # A site holds about as much of the other sites' frontiers as of its own.
             border_bytes = site.sent_bytes + site.received_bytes + 2 * _estimate_frontier_bytes(site)
             size = kept_bytes + share * (site.output_bytes - site.published_bytes) + border_bytes
+            size += site.retained_bytes
         site.peak_storage_bytes = round(size)
 
 

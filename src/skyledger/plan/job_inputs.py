@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.plan.arrays import BoolArray, IntArray, expand_ranges, sort_unique
+from skyledger.plan.exposure_images import locate_exposure_images
 from skyledger.plan.job_keys import JobKeys, concatenate_keys
 from skyledger.specs.stages import Dimension
 from skyledger.system.errors import SkyledgerError
@@ -62,6 +63,8 @@ def compute_job_inputs(expander: "PlanExpander", block: int, source: str) -> Job
     reader, dimension = graph.get_dimension(block), graph.stages_by_name[source].dimension
     if reader.has_patch and dimension is Dimension.DETECTOR:
         return _list_image_inputs(expander, block, source)
+    if reader is Dimension.EXPOSURE and dimension is Dimension.DETECTOR:
+        return _list_exposure_images(expander, block, source)
     job_count, sources = graph.job_counts[block], _list_source_jobs(expander, block, source)
     if Dimension.SURVEY in (reader, dimension):
         offsets = np.arange(job_count + 1) * len(sources.job)
@@ -79,21 +82,15 @@ def compute_job_inputs(expander: "PlanExpander", block: int, source: str) -> Job
 
 def _list_source_jobs(expander: "PlanExpander", block: int, source: str) -> _SourceJobs:
     """Return the jobs of the blocks that `block` reads, sorted by key."""
-    plan, parts, job_parts = expander.plan, [], []
-    graph, blocks = plan.graph, plan.graph.list_source_blocks(block, source)
+    graph, blocks = expander.plan.graph, expander.plan.graph.list_source_blocks(block, source)
     # Expanding an interior image block also caches the border blocks around it.
     blocks.sort(key=lambda item: len(graph.get_shards(item)))
-    for source_block in blocks:
-        keys = expander.expand_jobs(source_block)
-        jobs = np.arange(len(keys), dtype=np.int32)
-        if keys.exposure_index is not None and graph.get_dimension(block) is Dimension.EXPOSURE:
-            jobs = jobs[plan.exposure_blocks[keys.exposure_index] == graph.get_offset(block)]
-            keys = keys.select_rows(jobs)
-        parts.append(keys)
-        job_parts.append(jobs)
-    block_column = np.repeat(np.array(blocks, np.int32), list(map(len, parts)))
-    sources = _SourceJobs(block_column, np.concatenate(job_parts), concatenate_keys(parts))
-    del parts, job_parts
+    parts = list(map(expander.expand_jobs, blocks))
+    sources = _SourceJobs(
+        np.repeat(np.array(blocks, np.int32), list(map(len, parts))),
+        np.concatenate([np.arange(len(part), dtype=np.int32) for part in parts]),
+        concatenate_keys(parts),
+    )
     return sources.select_rows(sources.keys.encode_keys().argsort())
 
 
@@ -111,9 +108,18 @@ def _match_keys(expander: "PlanExpander", keys: JobKeys, sources: _SourceJobs) -
     values, source_values = encode_shared_keys(keys, sources.keys), encode_shared_keys(sources.keys, keys)
     starts, stops = source_values.searchsorted(values), source_values.searchsorted(values, "right")
     offsets = np.append(0, np.cumsum(stops - starts))
-    if np.array_equal(starts, offsets[:-1]):  # Saves the temporary arrays of a deep field's exposure block.
-        return _build_inputs(sources, offsets, np.arange(offsets[-1], dtype=np.int32))
     return _build_inputs(sources, offsets, expand_ranges(starts, stops - starts)[1])
+
+
+def _list_exposure_images(expander: "PlanExpander", block: int, source: str) -> JobInputs:
+    plan, graph, detector_count = expander.plan, expander.plan.graph, expander.plan.camera.detector_count
+    rows = np.flatnonzero(plan.exposure_blocks == graph.get_offset(block)).astype(np.int32)
+    blocks, jobs = locate_exposure_images(plan, rows, graph.list_source_blocks(block, graph.stages[0].name))
+    blocks += graph.stage_blocks[source].start - graph.shard_count
+    detectors = np.tile(np.arange(detector_count, dtype=np.int16), len(rows))
+    keys = JobKeys(len(jobs), np.repeat(rows, detector_count), detectors)
+    offsets = np.append(np.flatnonzero(plan.exposures.first_rows[rows] == rows), len(rows)) * detector_count
+    return JobInputs(blocks, jobs, keys, offsets, np.arange(len(jobs), dtype=np.int32))
 
 
 def _list_image_inputs(expander: "PlanExpander", block: int, source: str) -> JobInputs:

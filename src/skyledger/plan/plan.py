@@ -29,7 +29,7 @@ from skyledger.plan.images import get_detector_numbers
 from skyledger.plan.rows import ExposureRows
 from skyledger.plan.shards import Shards
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.specs.stored import AddedIn, StoredArray
+from skyledger.specs.stored import AddedIn, StoredArray, StoredMap
 
 _MAGIC = b"SKYPLAN\0"
 # Also versions the geometry: any change to the arithmetic of expansion changes the meaning of a stored plan.
@@ -39,6 +39,14 @@ _HEADER = struct.Struct("<8sH2xI")  # Magic, version and exposure count.
 # The header is followed by the little-endian int32 columns ra, dec and rotation. They do not compress, and
 # are aligned so that a decoded plan can use them without a copy.
 _POINTING_BYTES = 12
+
+
+class Cone(StoredMap, frozen=True):
+    """All three are in degrees."""
+
+    ra: float
+    dec: float
+    radius_deg: float
 
 
 def _create_empty_column() -> IntArray:
@@ -62,6 +70,9 @@ class Plan:
     patch_bands: IntArray = field(default_factory=_create_empty_column)
     # With an exposure stage: for each row of `exposures`, the index of its block in such a stage.
     exposure_blocks: IntArray = field(default_factory=_create_empty_column)
+    cone: Cone | None = None  # `[sky] cone`
+    # The ascending `exposure index * detector count + detector` of the images outside it, which have no job.
+    omitted_images: IntArray = field(default_factory=_create_empty_column)
 
     @property
     def exposure_count(self) -> int:
@@ -102,6 +113,8 @@ class _StoredPlan(StoredArray):
     has_rounded_margin: Annotated[bool, AddedIn(4)] = False
     patch_bands: Annotated[CompressedIntegers | None, AddedIn(5)] = None
     exposure_blocks: Annotated[CompressedIntegers | None, AddedIn(5)] = None
+    cone: Annotated[Cone | None, AddedIn(5)] = None
+    omitted_images: Annotated[CompressedIntegers | None, AddedIn(5)] = None
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -134,8 +147,10 @@ def encode_plan(plan: Plan) -> bytes:
         catalog_partition_mib=plan.catalog_partition_mib,
         input_margin=plan.camera.margin,
         has_rounded_margin=plan.camera.has_rounded_margin,
-        patch_bands=compress_integers(plan.patch_bands) if len(plan.patch_bands) else None,
-        exposure_blocks=compress_integers(plan.exposure_blocks) if len(plan.exposure_blocks) else None,
+        patch_bands=_compress_optional_column(plan.patch_bands),
+        exposure_blocks=_compress_optional_column(plan.exposure_blocks),
+        cone=plan.cone,
+        omitted_images=_compress_optional_column(plan.omitted_images),
     )
     header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
     pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
@@ -198,6 +213,8 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
         catalog_partition_mib=stored.catalog_partition_mib,
         patch_bands=_restore_optional_column(stored.patch_bands),
         exposure_blocks=_restore_optional_column(stored.exposure_blocks),
+        cone=stored.cone,
+        omitted_images=_restore_optional_column(stored.omitted_images),
         rows=ExposureRows(
             stored.row_names,
             stored.rows_per_exposure,
@@ -205,6 +222,10 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
             np.frombuffer(stored.row_data, np.uint8),
         ),
     )
+
+
+def _compress_optional_column(values: IntArray) -> CompressedIntegers | None:
+    return compress_integers(values) if len(values) else None
 
 
 def _restore_optional_column(column: CompressedIntegers | None) -> IntArray:

@@ -67,7 +67,7 @@ def _count_in_process(
 
 
 def _list_exposure_batches(plan: Plan, blocks: list[int]) -> list[IntArray]:
-    regions = ([plan.shards.get_cell(shard) for shard in plan.graph.readers[block]] for block in blocks)
+    regions = ([plan.shards.get_cell(shard) for shard in plan.graph.image_shards[block]] for block in blocks)
     indexes = CandidateFinder(plan.exposures, plan.camera).find_region_exposures(regions)
     # A batch that is compact on the sky has few faces and extents.
     ra, dec = convert_to_degrees(plan.exposures.ra[indexes]), convert_to_degrees(plan.exposures.dec[indexes])
@@ -88,7 +88,9 @@ class _RankCounter:
         self._classifier = ImageClassifier(self._plan, self.blocks)
         self._shard_starts, _ = self._plan.shards.compute_cell_ranges(self._plan.shards.max_order)
         self._is_reader = np.zeros(len(self._plan.shards), np.bool_)
-        self._is_reader[[shard for block in self.blocks for shard in self._plan.graph.readers[block]]] = True
+        self._is_reader[
+            [shard for block in self.blocks for shard in self._plan.graph.image_shards[block]]
+        ] = True
 
         end_keys = (np.arange(1, len(self.blocks) + 1) << _SORT_KEY_BITS) - 1
         keys = np.append(self._compute_keys(exposure_index, detector), end_keys)

@@ -3,19 +3,26 @@
 import itertools
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 
 from skyledger.config.campaign import MAX_PATCH_ORDER
 from skyledger.plan import limits
-from skyledger.plan.arrays import BoolArray, IntArray, raise_malloc_thresholds, sort_unique, split_chunks
+from skyledger.plan.arrays import (
+    BoolArray,
+    IntArray,
+    factorize_values,
+    raise_malloc_thresholds,
+    sort_unique,
+    split_chunks,
+)
 from skyledger.plan.camera import Camera
 from skyledger.plan.estimates import UNKNOWN_BOX_KEY, BoxEstimator, unpack_box_keys
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import Extent, Footprints, list_extent_cells, project_in_chunks
-from skyledger.plan.healpix import compute_cell_side, compute_cells
+from skyledger.plan.healpix import FACE_COUNT, compute_cell_side, compute_cells
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.system.process import count_cores
 from skyledger.system.process_pool import create_executor
@@ -27,14 +34,14 @@ _MAX_CHUNK_OVERLAPS = 2_000_000  # Bounds memory where a detector covers many pa
 _MIN_PARALLEL_IMAGES = 3_000_000  # Below this, starting processes takes longer than the scan.
 _MIN_IMAGES_PER_PROCESS = 700_000
 _TASKS_PER_PROCESS = 8
-_SAMPLES_PER_CELL = 2
+_SAMPLES_PER_CELL = (1, 3)  # The total after each sample.
 _MIN_MERGED_PATCHES = 20_000_000  # Amortises the sorting in a plan that is close to the limit.
 _NO_PATCHES: IntArray = np.empty(0, np.int32)
 
 
 class ScanResult(NamedTuple):
     image_counts: Counter[tuple[Extent, int]]  # By extent and site code.
-    patches: IntArray  # Ascending.
+    patches: IntArray  # Ascending. A scan by band has `patch * len(band_names) + band code` instead.
 
     def list_extents(self) -> list[Extent]:
         """Return the extent of each item of `image_counts`."""
@@ -42,23 +49,8 @@ class ScanResult(NamedTuple):
 
 
 def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_order: int) -> ScanResult:
-    """Project only the images that can add a patch, or whose extent an estimate leaves open.
-
-    A sample that is spread over the sky is scanned first, and finds nearly all patches. After it, an image
-    can add none if all patches in all cells of its extent are known.
-    """
-    process_count = _choose_process_count(len(exposures) * camera.detector_count)
-    shift = 2 * (patch_order - extent_order)
-    result = _merge_results([])
-    with create_executor(process_count, __name__) as executor:
-        for indexes in _split_sample(exposures, camera):
-            cells, patch_counts = np.unique(result.patches >> shift, return_counts=True)
-            scanner = _Scanner(camera, patch_order, extent_order, cells[patch_counts == 1 << shift])
-            min_task_size = scanner.chunk_size // camera.detector_count // 4
-            task_size = max(len(indexes) // (process_count * _TASKS_PER_PROCESS), min_task_size) + 1
-            tasks = map(exposures.select_rows, split_chunks(indexes, task_size))
-            result = _merge_results([result, _merge_results(executor.map(scanner.scan_exposures, tasks))])
-    return result._replace(patches=result.patches.astype(np.int64))
+    one_band = replace(exposures, band_codes=np.zeros(len(exposures), np.uint16), band_names=("",))
+    return _scan_by_band(one_band, camera, patch_order, extent_order)
 
 
 def scan_bands(
@@ -66,20 +58,29 @@ def scan_bands(
 ) -> tuple[ScanResult, IntArray]:
     """Also return `Plan.patch_bands`."""
     limits.PATCH_BANDS.check_count(len(exposures.band_names))
-    results = {
-        code: scan_images(
-            exposures.select_rows(np.flatnonzero(exposures.band_codes == code)),
-            camera,
-            patch_order,
-            extent_order,
-        )
-        for code in sort_unique(exposures.band_codes).tolist()
-    }
-    merged = _merge_results(results.values())
-    masks = np.zeros(len(merged.patches), np.int64)
-    for code, result in results.items():
-        masks[merged.patches.searchsorted(result.patches)] |= 1 << code
-    return merged, masks
+    result = _scan_by_band(exposures, camera, patch_order, extent_order)
+    patches, masks = _collect_bands(*np.divmod(result.patches, len(exposures.band_names)))
+    return result._replace(patches=patches), masks
+
+
+def _scan_by_band(exposures: Exposures, camera: Camera, patch_order: int, extent_order: int) -> ScanResult:
+    """Project only the images that can add a patch, or whose extent an estimate leaves open.
+
+    Samples that are spread over the sky are scanned first, and find nearly all patches. After each, an image
+    can add none if all patches in all cells of its extent are known to have its band.
+    """
+    process_count = _choose_process_count(len(exposures) * camera.detector_count)
+    shift, band_count = 2 * (patch_order - extent_order), len(exposures.band_names)
+    result = _merge_results([])
+    with create_executor(process_count, __name__) as executor:
+        for indexes in _split_samples(exposures, camera):
+            complete_cells = _find_complete_cells(result.patches, band_count, shift)
+            scanner = _Scanner(camera, patch_order, extent_order, *complete_cells)
+            min_task_size = scanner.chunk_size // camera.detector_count // 4
+            task_size = max(len(indexes) // (process_count * _TASKS_PER_PROCESS), min_task_size) + 1
+            tasks = map(exposures.select_rows, split_chunks(indexes, task_size))
+            result = _merge_results(executor.map(scanner.scan_exposures, tasks), result)
+    return result._replace(patches=result.patches.astype(np.int64))
 
 
 def estimate_patches_per_image(camera: Camera, patch_order: int) -> float:
@@ -92,7 +93,9 @@ class _Scanner:
     camera: Camera
     patch_order: int
     extent_order: int
-    complete_cells: IntArray  # The ascending cells of `extent_order` whose patches are all known.
+    # Ascending cells of `extent_order`, and for each a mask of the bands that all its patches have.
+    complete_cells: IntArray
+    complete_bands: IntArray
 
     @property
     def chunk_size(self) -> int:
@@ -118,30 +121,60 @@ class _Scanner:
             chunks = project_in_chunks(exposures, camera, indexes[row], detector, self.chunk_size, box_order)
             return ((images[chunk], footprints) for chunk, footprints in chunks)
 
-        camera, order = self.camera, self.extent_order
-        is_unknown = np.ones(len(indexes) * camera.detector_count, np.bool_)
-        can_add_patch = np.zeros_like(is_unknown)
+        camera, order, band_count = self.camera, self.extent_order, len(exposures.band_names)
+        band_codes = np.repeat(exposures.band_codes[indexes].astype(np.uint8), camera.detector_count)
+        mask_type = np.min_scalar_type((1 << band_count) - 1)
+        is_unknown = np.ones(len(band_codes), np.bool_)
+        known_bands = np.zeros(len(band_codes), mask_type)
         if camera.detector_count >= _MIN_ESTIMATED_DETECTORS:
             keys = BoxEstimator(camera).find_box_keys(exposures.compute_axes(indexes), order).ravel()
             is_unknown = keys == UNKNOWN_BOX_KEY
-            distinct, counts = np.unique(keys[~is_unknown], return_counts=True)
-            extents: list[Extent] = list(zip(unpack_box_keys(distinct, order).tolist()))
-            can_add_patch = np.isin(keys, distinct[self._find_incomplete_extents(extents)])
-            yield _count_extents(extents, counts, site_code)
+            distinct, labels = factorize_values(keys)
+            first = int(distinct[0] == UNKNOWN_BOX_KEY)
+            extents: list[Extent] = list(zip(unpack_box_keys(distinct[first:], order).tolist()))
+            masks = np.zeros(len(distinct), mask_type)
+            masks[first:] = self._find_complete_bands(extents)
+            known_bands = masks.take(labels)
+            yield _count_extents(extents, np.bincount(labels)[first:], site_code)
         for images, footprints in project_images(is_unknown, order):
             extents, labels = footprints.group_by_extent(order)
-            can_add_patch[images] = self._find_incomplete_extents(extents).take(labels)
+            known_bands[images] = self._find_complete_bands(extents).take(labels)
             yield _count_extents(extents, np.bincount(labels), site_code)
-        for _, footprints in project_images(can_add_patch, None):
+        key_type = np.int32 if band_count * FACE_COUNT << 2 * self.patch_order < 1 << 31 else np.int64
+        for images, footprints in project_images(known_bands >> band_codes & 1 == 0, None):
             for face in footprints.quads:
-                _, patches = footprints.find_overlaps(self.patch_order, window_cell=face, window_order=0)
-                yield ScanResult(Counter(), sort_unique(patches.astype(np.int32)))  # int32 sorts faster.
+                rows, patches = footprints.find_overlaps(self.patch_order, window_cell=face, window_order=0)
+                keys = patches.astype(key_type)  # int32 sorts faster.
+                if band_count > 1:
+                    keys = keys * band_count + band_codes[images].take(rows)
+                yield ScanResult(Counter(), sort_unique(keys))
 
-    def _find_incomplete_extents(self, extents: Sequence[Extent]) -> BoolArray:
-        """Return a mask of the extents that have a cell outside `complete_cells`."""
+    def _find_complete_bands(self, extents: Sequence[Extent]) -> IntArray:
+        """Return for each extent a mask of the bands that are complete in all its cells."""
+        if not (len(self.complete_cells) and extents):
+            return np.zeros(len(extents), np.int64)
         extent_index, cells = list_extent_cells(extents, self.extent_order)
-        is_incomplete = self.complete_cells.searchsorted(cells) == self.complete_cells.searchsorted(cells + 1)
-        return np.bincount(extent_index, is_incomplete, len(extents)) > 0
+        rows = np.minimum(self.complete_cells.searchsorted(cells), len(self.complete_cells) - 1)
+        masks = np.full(len(extents), -1)
+        np.bitwise_and.at(
+            masks, extent_index, self.complete_bands[rows] * (self.complete_cells[rows] == cells)
+        )
+        return masks
+
+
+def _find_complete_cells(keys: IntArray, band_count: int, shift: int) -> tuple[IntArray, IntArray]:
+    """Return the last two fields of a `_Scanner`, given `ScanResult.patches`."""
+    patches, band_codes = np.divmod(keys, band_count)
+    cells, labels = factorize_values(patches >> shift)
+    counts = np.bincount(labels * band_count + band_codes)
+    rows, band_codes = np.divmod(np.flatnonzero(counts == 1 << shift), band_count)
+    return _collect_bands(cells[rows], band_codes)
+
+
+def _collect_bands(cells: IntArray, band_codes: IntArray) -> tuple[IntArray, IntArray]:
+    """Return each of the ascending `cells` once, with a mask of its band codes."""
+    starts = np.flatnonzero(np.diff(cells, prepend=-1))
+    return cells[starts], np.bitwise_or.reduceat(np.left_shift(1, band_codes, dtype=np.int64), starts)
 
 
 def _count_extents(extents: Sequence[Extent], counts: IntArray, site_code: int) -> ScanResult:
@@ -149,19 +182,21 @@ def _count_extents(extents: Sequence[Extent], counts: IntArray, site_code: int) 
     return ScanResult(Counter(dict(zip(keys, counts.tolist(), strict=True))), _NO_PATCHES)
 
 
-def _split_sample(exposures: Exposures, camera: Camera) -> tuple[IntArray, IntArray]:
-    """Return a few exposures from each cell smaller than the field, and all others, both in sky order."""
+def _split_samples(exposures: Exposures, camera: Camera) -> list[IntArray]:
+    """Return growing samples of each band and cell smaller than the field, and the rest, all in sky order."""
     order = sum(compute_cell_side(order) > camera.field_radius for order in range(MAX_PATCH_ORDER))
     cells = compute_cells(convert_to_degrees(exposures.ra), convert_to_degrees(exposures.dec), order)
-    cells, indexes = np.divmod(np.sort(cells * len(cells) + np.arange(len(cells))), len(cells))
-    is_sample = np.ones(len(cells), np.bool_)
-    is_sample[_SAMPLES_PER_CELL:] = cells[_SAMPLES_PER_CELL:] != cells[:-_SAMPLES_PER_CELL]
-    return indexes[is_sample], indexes[~is_sample]
+    groups, numbers = cells * len(exposures.band_names) + exposures.band_codes, np.arange(len(cells))
+    groups, indexes = np.divmod(np.sort(groups * len(cells) + numbers), len(cells))
+    ranks = numbers - np.maximum.accumulate(numbers * (np.diff(groups, prepend=-1) > 0))
+    bounds = itertools.pairwise((0, *_SAMPLES_PER_CELL, len(cells)))
+    return [sample for start, stop in bounds if len(sample := indexes[(ranks >= start) & (ranks < stop)])]
 
 
-def _merge_results(results: Iterable[ScanResult]) -> ScanResult:
-    image_counts: Counter[tuple[Extent, int]] = Counter()
-    patches = [_NO_PATCHES]
+def _merge_results(results: Iterable[ScanResult], total: ScanResult | None = None) -> ScanResult:
+    """Modifies the counts of `total`."""
+    image_counts, first_patches = total or ScanResult(Counter(), _NO_PATCHES)
+    patches = [first_patches]
     pending_count = 0
     for result in results:
         image_counts.update(result.image_counts)

@@ -17,6 +17,8 @@ import uvloop
 from skyledger.system.errors import SkyledgerError
 from skyledger.system.process import tune_process
 
+_TUNING_MODULE = "skyledger.system.fork_server"
+
 StateT = TypeVar("StateT")
 ArgumentT = TypeVar("ArgumentT")
 ResultT = TypeVar("ResultT")
@@ -27,7 +29,8 @@ def create_executor(process_count: int, preloaded_module: str) -> Executor:
     if process_count == 1:
         return ThreadPoolExecutor(max_workers=1)
     context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload([preloaded_module])
+    # BLAS chooses its thread count when numpy is imported, so the fork server is tuned before that.
+    context.set_forkserver_preload([_TUNING_MODULE, preloaded_module])
     # With SIG_DFL, Ctrl-C ends each process at once and without a traceback.
     return ProcessPoolExecutor(process_count, context, _start_child, (signal.SIG_DFL, []))
 
