@@ -31,7 +31,7 @@ columns the variants alternated. Seconds, as median / slowest.
 | `trace --exposure` | 0.72 / 0.92 | 0.44 / 0.62 | 0.48 / 0.67 | 0.37 / 0.55 |
 
 Not timed: partly done image blocks, a busy leader, and a published campaign. Thirty runs do not give a 99th percentile.
-[Scale](../docs/scale.md#targets) has the later figures from 1,000 machines.
+[Scale](measurements.md#targets) has the later figures from 1,000 machines.
 
 ## Rejected
 

@@ -42,6 +42,6 @@ and this campaign is short. A campaign long enough for full runs has not been me
 ## Result
 
 On `bytes.toml`, workers read 1.4 times the bytes written, and the makespan fell from 176 s to about 100 s
-([all runs](../docs/benchmarks.md#t13-images-of-20-mb)). Workers' CPU time halved, but the stores still use 380 CPU-seconds on local disks,
+([all runs](measurements.md#t13-images-of-20-mb)). Workers' CPU time halved, but the stores still use 380 CPU-seconds on local disks,
 so the target of 400 in all is missed there. Two things remain unexplained: slots wait for inputs for about 30% of their time,
 and 522 to 957 jobs are rebalanced in a campaign of 1,212, against 403 before.

@@ -149,7 +149,7 @@ predate this change.
 
 The window's target latency changed in `0720f84`, so the CUBIC runs were repeated on new AMD EPYC machines of the same sizes,
 alternately without and with resets. Registries ran too, so that `transfers` could report the stores' counters.
-[Storage](../docs/storage.md#measurements) has every run.
+[Storage](measurements.md#stores-and-handoffs) has every run.
 
 - Without resets the median is 89.1% of the cap, which misses the 90% target. Plain TCP's median on the same link was 90.0%.
   The worst run, 83.6%, had no more retransmissions than the others; its cause was not found.

@@ -1,6 +1,6 @@
 # Climbing to 1,000 machines
 
-[Scale](../docs/scale.md) has the results. Each step below ran once, so its figures are observations, not comparisons.
+[Scale](measurements.md#scale) has the results. Each step below ran once, so its figures are observations, not comparisons.
 
 ## Changed before the first cluster
 
@@ -92,7 +92,7 @@ That change was not timed by itself.
 
 ### 260 machines
 
-[Scale](../docs/scale.md#the-years-jobs-on-260-machines) has both runs. I predicted 225 to 245 s for the second, which took 324 s.
+[Scale](measurements.md#the-years-jobs-on-260-machines) has both runs. I predicted 225 to 245 s for the second, which took 324 s.
 
 - **Lyra livelocked in the first run.** Each registry node got 200 spool writes a second, and wrote under 1 MB/s. A worker that two nodes
   refused cancelled its third call, whose unused credit refused later callers. The second run, after cb63676, did not repeat it. `status` named no cause.

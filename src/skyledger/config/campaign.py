@@ -164,7 +164,6 @@ class Policy(Section, frozen=True):
     keep_intermediates: bool = True
     max_unaccepted_jobs: PositiveInt = 20_000_000
     checkpoint_interval_s: Seconds = 0.4
-    push_borders_early: bool = True  # Has no effect. Released campaign files may set it.
     on_exhausted: Literal["block", "exclude"] = "block"
     max_excluded_fraction: Fraction | None = None
     exclude_after_s: Seconds = 60.0

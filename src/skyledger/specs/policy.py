@@ -18,7 +18,7 @@ class PolicySpec(StoredMap, frozen=True):
     keep_intermediates: bool = True
     max_unaccepted_jobs: Annotated[int, Meta(ge=1)] = 20_000_000
     checkpoint_interval_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.4
-    push_borders_early: bool = True  # Has no effect.
+    push_borders_early: bool = True  # Nothing reads it, but stored policies have the field.
     on_exhausted: Annotated[Literal["block", "exclude"], AddedIn(2)] = "block"
     max_excluded_fraction: Annotated[float, Meta(ge=0, le=1), AddedIn(2)] = 1.0  # Per stage.
     # A stage may have this many excluded jobs, up to half of its jobs, even above `max_excluded_fraction`.
