@@ -5,6 +5,7 @@ import pytest
 
 from tests.release.campaigns import FakeCampaign, FakeStores, TableCampaign, make_plan
 from tests.release.servers import serve_release
+from tests.release.stage_campaigns import build_stage_campaign
 
 
 @pytest.fixture(scope="session")
@@ -51,3 +52,14 @@ def table_url(request, table_campaign, table_release):
 @pytest.fixture
 def release_copy(intact_release, tmp_path):
     return shutil.copytree(intact_release, tmp_path / "copy")
+
+
+@pytest.fixture(scope="session")
+def stage_campaign():
+    return build_stage_campaign()
+
+
+@pytest.fixture(scope="session")
+def stage_release(stage_campaign, tmp_path_factory):
+    """Shared between tests, which must not modify it."""
+    return stage_campaign.publish_and_export(tmp_path_factory.mktemp("stages") / "release")

@@ -103,6 +103,7 @@ class FakeSite:
         self._pipeline_path = pipeline_path
         self.files: dict[FileRef, bytearray] = {}
         self.manifests: dict[int, FileRef] = {}
+        self.seals = {}
         self.errors: dict[str, ErrorCode] = {}
         self.put_state = FileState.HELD
         self._spooled_rows = []
@@ -200,6 +201,7 @@ class FakeSite:
         )
         seal, contents = build_manifest(request, [item for item in self.completions if item.block == block])
         self.manifests[block], self.files[seal.manifest] = seal.manifest, bytearray(contents)
+        self.seals[block] = seal
         return pq.ParquetFile(pa.BufferReader(contents)).read(use_threads=False)
 
     def list_done_jobs(self, block: int = IMAGE_BLOCK) -> list[int]:
