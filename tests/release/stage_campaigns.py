@@ -91,7 +91,9 @@ class StageCampaign(FakeCampaign):
         )
         self.stores = FakeStores()
         self.stores.add_files(((file, bytes(contents)) for file, contents in site.files.items()), SITES[:2])
-        self.blocks = {block: BlockRecord(block, SITES[0], 1, seal, SITES[:2]) for block, seal in site.seals.items()}
+        self.blocks = {
+            block: BlockRecord(block, SITES[0], 1, seal, SITES[:2]) for block, seal in site.seals.items()
+        }
 
     def copy_campaign(self) -> "StageCampaign":
         """Return an unpublished copy that a test may change."""

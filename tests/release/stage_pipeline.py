@@ -20,7 +20,10 @@ def build_table(name, prefix, **columns):
 
 def list_positions(job, count):
     offsets = np.linspace(0.1, 0.9, count)
-    return (values.tolist() for values in compute_positions(np.full(count, job.patch), job.order, offsets, offsets))
+    return (
+        values.tolist()
+        for values in compute_positions(np.full(count, job.patch), job.order, offsets, offsets)
+    )
 
 
 def calibrate(job):

@@ -39,7 +39,7 @@ def test_relations_equal_the_inputs_that_workers_read(reader, source):
     plan = build_stage_plan(
         f"""[pipeline.synthetic.stages]
         first = {{ dimension = "detector", output_bytes = {{ a = 1 }}, publish = ["a"] }}
-        source = {{ dimension = "{source}", inputs = ["first.a"], output_bytes = {{ a = 1 }}, publish = ["a"] }}
+        source = {{ dimension = "{source}", inputs = ["first.a"], output_bytes.a = 1, publish = ["a"] }}
         reader = {{ dimension = "{reader}", inputs = ["source.a"], output_bytes = {{ a = 1 }} }}
         last = {{ dimension = "patch", inputs = ["first.a"], publish = ["catalog"] }}""",
         "exposures.synthetic = { count = 3, seed = 1, ra = [10, 12], dec = [-21, -19] }\nsky.patch_order = 6",
@@ -55,7 +55,9 @@ def test_relations_equal_the_inputs_that_workers_read(reader, source):
 
 def test_forced_source_leads_through_the_fit_to_raw_images(stage_release, run_trace):
     row = next(row for row in read_rows(stage_release, "forced_source") if row["object_id"])
-    stages = index_stages(run_trace("--table", "forced_source", "--object", row["object_id"], "--json", "--limit", 0))
+    stages = index_stages(
+        run_trace("--table", "forced_source", "--object", row["object_id"], "--json", "--limit", 0)
+    )
     assert list(stages) == ["force", "measure", "coadd", "reprocess", "fit", "summarize", "calibrate"]
     (force,) = stages["force"]["jobs"]
     assert (force["patch"], force["result"]["table_row_counts"]["forced_source"]) == (row["patch"], 4)
@@ -90,7 +92,11 @@ def test_exposure_affects_its_own_patches_and_everything_after_the_fit(run_trace
     stages = index_stages(run_trace("--exposure", 4, "--json"))
     assert [job["exposure_id"] for job in stages["summarize"]["jobs"]] == [4]
     assert (stages["calibrate_tables"]["survey_stage"], stages["force"]["survey_stage"]) == (None, "fit")
-    assert stages["force"]["job_count"] == stages["calibrate_tables"]["job_count"] < stages["force"]["stage_job_count"]
+    assert (
+        stages["force"]["job_count"]
+        == stages["calibrate_tables"]["job_count"]
+        < stages["force"]["stage_job_count"]
+    )
     text = run_trace("--exposure", 3)
     assert "stage reprocess: all of its 24 jobs, through stage fit" in text and "excluded (clouds)" in text
 

@@ -5,7 +5,6 @@ import hashlib
 import json
 import shutil
 
-import lsdb
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
@@ -24,7 +23,17 @@ from tests.release import stage_pipeline
 from tests.release.servers import serve_release
 from tests.release.test_verify import assert_tampering_detected, find_largest_file
 
-STAGE_NAMES = "calibrate calibrate_tables summarize fit reprocess coadd coadd_tables measure force".split()
+STAGE_NAMES = [
+    "calibrate",
+    "calibrate_tables",
+    "summarize",
+    "fit",
+    "reprocess",
+    "coadd",
+    "coadd_tables",
+    "measure",
+    "force",
+]
 FILE_PATTERNS = [
     *(f"provenance/{stage}/*.parquet" for stage in STAGE_NAMES),
     "outputs/calibrate/summary/exposure_id=*/detector=*.bin",
@@ -54,10 +63,14 @@ def test_release_verifies_offline_and_on_the_stores(stage_campaign, stage_releas
     assert asyncio.run(verify_stored_release(stage_campaign))[0] == report
 
 
-@pytest.mark.parametrize("table", ["catalog", "sources", "visit", "solution", "peaks", "shapes", "forced_source"])
+@pytest.mark.parametrize(
+    "table", ["catalog", "sources", "visit", "solution", "peaks", "shapes", "forced_source"]
+)
 def test_every_returned_row_is_published_once(stage_release, table):
     located, unlocated = read_rows(stage_release, table), read_rows(stage_release, f"{table}_unlocated")
-    assert sorted(row["label"] for row in located + unlocated) == sorted(stage_pipeline.returned_labels[table])
+    assert sorted(row["label"] for row in located + unlocated) == sorted(
+        stage_pipeline.returned_labels[table]
+    )
     account = json.loads((stage_release / "release.json").read_text())["row_accounts"].get(table)
     if table in ("visit", "solution"):
         assert (account, unlocated) == (None, [])
@@ -94,14 +107,21 @@ def test_dependent_rows_follow_their_objects(stage_release):
 @pytest.mark.slow
 @pytest.mark.filterwarnings("ignore")
 def test_lsdb_joins_the_tables(stage_release):
-    def open_table(name):
-        return lsdb.open_catalog(stage_release / "tables" / name, margin_cache=stage_release / "margins" / name)
+    import lsdb
 
-    objects, visits = lsdb.open_catalog(stage_release), pq.read_table(stage_release / "tables/visit").to_pandas()
+    def open_table(name):
+        return lsdb.open_catalog(
+            stage_release / "tables" / name, margin_cache=stage_release / "margins" / name
+        )
+
+    objects, visits = (
+        lsdb.open_catalog(stage_release),
+        pq.read_table(stage_release / "tables/visit").to_pandas(),
+    )
     joined = objects.join(open_table("forced_source"), left_on="object_id", right_on="object_id").compute()
     assert len(joined) == len(read_rows(stage_release, "catalog"))
     assert list(joined["label_dr1"]) == list(joined["object_label_dr1_forced_source"])
-    sources = open_table("sources").merge(visits[["exposure_id", "seeing"]], on="exposure_id").compute()
+    sources = open_table("sources").compute().merge(visits[["exposure_id", "seeing"]], on="exposure_id")
     assert len(sources) == len(read_rows(stage_release, "sources"))
     assert list(sources["seeing"]) == [value / 10 for value in sources["exposure_id"]]
     assert len(objects.crossmatch(open_table("peaks"), radius_arcsec=1).compute()) == 2 * len(joined) // 3
@@ -113,22 +133,24 @@ def test_exclusions_name_their_stage(stage_release):
     assert reasons == {"calibrate": "clouds", "summarize": "every input from stage calibrate is excluded"}
 
 
-@pytest.mark.parametrize("is_missing", [False, True])
 @pytest.mark.parametrize("pattern", FILE_PATTERNS)
-def test_changed_or_missing_file_fails(stage_release, tmp_path, pattern, is_missing):
+def test_changed_or_missing_file_fails(stage_release, tmp_path, pattern):
     path = find_largest_file(directory := shutil.copytree(stage_release, tmp_path / "copy"), pattern)
     contents = path.read_bytes()
+    path.write_bytes(contents[:4] + bytes([contents[4] ^ 1]) + contents[5:])
+    assert_tampering_detected(directory)
     path.unlink()
-    if not is_missing:
-        path.write_bytes(contents[:4] + bytes([contents[4] ^ 1]) + contents[5:])
     assert_tampering_detected(directory)
 
 
+@pytest.mark.slow
 def test_many_small_outputs_are_archived(stage_campaign, tmp_path, monkeypatch):
     monkeypatch.setattr(building, "MIN_ARCHIVED_JOBS", 1)
     monkeypatch.setattr("skyledger.release.archives.BATCH_BYTES", 25)
     directory = (campaign := stage_campaign.copy_campaign()).publish_and_export(tmp_path / "release")
-    assert verify_release(directory).problems == asyncio.run(verify_stored_release(campaign))[0].problems == []
+    assert (
+        verify_release(directory).problems == asyncio.run(verify_stored_release(campaign))[0].problems == []
+    )
     path = find_largest_file(directory, "outputs/calibrate/summary/block-*.bin")
     rows = pq.read_table(directory / "provenance/calibrate" / f"{path.stem}.parquet").to_pylist()
     contents = "".join(f"summary {row['exposure_id']}" for row in rows if row["outcome"] == "succeeded")
@@ -211,6 +233,8 @@ def test_server_has_every_stages_tables_and_outputs(stage_campaign, stage_releas
         assert requests.get(f"{url}/tables/visit/block-0000000.parquet").status_code == 404
         release_page = requests.get(url, headers={"Accept": "text/html"}).text
         object_page = requests.get(f"{url}/object", {"id": object_id}).text
-    assert all(name in release_page for name in (*STAGE_NAMES, "sources_unlocated", "stage calibrate, exposure 3"))
+    assert all(
+        name in release_page for name in (*STAGE_NAMES, "sources_unlocated", "stage calibrate, exposure 3")
+    )
     assert "all of its 24 jobs, through stage fit" in object_page
     assert 'href="outputs/fit/zero_points.json"' in object_page

@@ -212,7 +212,7 @@ def _arrange_outputs(settings: CollectionSettings, records: CampaignRecords) -> 
     suffixes: dict[str, dict[str, str]] = {}
     for stage, spec in pipeline.stages.items():
         for name in spec.publish:
-            if table_stages.get(name) != stage:
+            if table_stages.get(name) != stage and name in spec.returned_outputs:
                 suffix = "." + (spec.get_file_name(name).partition(".")[2] or "bin")
                 suffixes.setdefault(stage, {})[name] = suffix
     if pipeline.is_shorthand:

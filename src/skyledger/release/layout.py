@@ -229,7 +229,9 @@ def list_published_outputs(
     """Return a block's outputs, except `list_archive_paths`. Excluded jobs and empty tables have none."""
     archived, tables = settings.list_archive_paths(stage, 0), settings.list_stage_tables(stage)
     published = (name for name, kind in manifest.header.outputs.items() if kind == FileKind.PUBLISHED)
-    if not (names := [name for name in published if name not in archived]):
+    if not (
+        names := [name for name in published if name not in archived and settings.is_exported(stage, name)]
+    ):
         return []
     key_columns = stage.dimension.key_columns
     keys = manifest.read_columns(key_columns).to_pylist() if key_columns else [{}]

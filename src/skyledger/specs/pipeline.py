@@ -276,12 +276,13 @@ class PipelineSpec(StoredMap, frozen=True):
 
     def list_table_stages(self) -> dict[str, Stage]:
         """Return the stage that publishes each of the release's tables. The main catalog is first."""
-        gathered, tables = {stage.gathers for stage in self.stage_table}, {}
+        gathered, tables = {stage.gathers for stage in self.stage_table}, dict[str, Stage]()
         for stage in sorted(self.stage_table, key=lambda stage: not stage.has_catalog):
             spec = self.stages[stage.name]
             for name in (*["catalog"] * stage.has_catalog, *spec.tables):
                 if name in spec.publish and (stage.name not in gathered or name not in spec.returned_outputs):
-                    tables[name] = stage
+                    # A detector stage publishes its unlocated rows, so its gathering stage has none.
+                    tables.setdefault(name, stage)
         return tables
 
     def is_flat_table(self, stage: Stage, name: str) -> bool:

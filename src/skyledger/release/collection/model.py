@@ -59,6 +59,11 @@ class CollectionSettings(StoredMap, frozen=True):
     def has_published_outputs(self, stage: Stage) -> bool:
         return stage.has_catalog or stage.name in self.stage_outputs or bool(self.list_stage_tables(stage))
 
+    def is_exported(self, stage: Stage, name: str) -> bool:
+        """Whether an export has this item of the stage's `publish`. It omits one that is always empty."""
+        outputs = (*self.list_stage_tables(stage), *self.stage_outputs.get(stage.name, ()))
+        return not self.table_stages or name in outputs
+
     def list_archive_paths(self, stage: Stage, block: int) -> dict[str, str]:
         """Return the path of each output that an export concatenates in job order, by its name."""
         names = self.stage_outputs[stage.name] if stage.name in self.archived_stages else ()

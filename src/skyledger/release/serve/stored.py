@@ -136,7 +136,9 @@ class StoredRelease:
         """Only an export has the files of a detector or exposure stage's outputs."""
         settings, graph, parts = collection.settings, self._spec.graph, hats.parse_partition_path(path)
         for stage in graph.stages:
-            for name in self._spec.pipeline.stages[stage.name].publish:
+            for name in filter(
+                partial(settings.is_exported, stage), self._spec.pipeline.stages[stage.name].publish
+            ):
                 if stage.dimension is Dimension.SURVEY and _is_output_file(collection, stage, name, {}, path):
                     return await self._open_output(graph.stage_blocks[stage.name][0], name, 0, None)
                 if stage.dimension.has_patch and parts and parts[1].order == settings.patch_order:
