@@ -53,8 +53,8 @@ class Example:
             pipeline_parameters={"v1": {"sources_bytes": 16}, "v2": {"sources_bytes": 17}},
             sources_sizes={("v2", 17)},
             blocks={
-                0: Block("westhaven", 1, PATCH_MANIFEST, ["patch"], {1: IMAGE_MANIFEST}),
-                1: Block("westhaven", 2, IMAGE_MANIFEST, ["new-0", "new-1"]),
+                0: Block("westhaven", 1, PATCH_MANIFEST, ["patch"], {1: IMAGE_MANIFEST}, "patches"),
+                1: Block("westhaven", 2, IMAGE_MANIFEST, ["new-0", "new-1"], stage="images"),
             },
             images={("7", 0): b"new"},
             image_keys={(1, 0): ("7", 0), (1, 1): ("7", 1)},

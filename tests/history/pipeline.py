@@ -2,17 +2,19 @@
 
 import asyncio
 import hashlib
+import json
 import os
 import random
 import signal
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
 import skyledger
 from skyledger.formats.columns import convert_to_arrow, encode_strings
-from tests.history.checker.release import INPUT_COLUMNS
+from tests.history.checker.release import INPUT_COLUMNS, KEY_COLUMNS
 
 FAILURE_RATE = 0.002
 EXCLUSION_RATE = 0.001
@@ -76,3 +78,30 @@ def list_inputs(job: skyledger.PatchJob) -> dict[str, bytes | pa.Table]:
             "input_count", convert_to_arrow(np.full(row_count, row_count, count_type))
         )
     return {"coadd": random.randbytes(16), "catalog": catalog}
+
+
+async def summarize_inputs(job: Any) -> dict[str, bytes | pa.Table]:
+    """Run a job of a later stage of graph.toml, and append what it read and returned to `attempt_log`."""
+    await asyncio.sleep(job.parameters["image_seconds"] * random.uniform(0.5, 1.5))
+    if random.random() < FAILURE_RATE:
+        raise RuntimeError("injected failure")
+    outputs = {"result": random.randbytes(16)}
+    attempt = {
+        "stage": job.stage,
+        "key": _get_key(job),
+        "result": hashlib.sha256(outputs["result"]).hexdigest(),
+        "inputs": {
+            name: [(_get_key(item), hashlib.sha256(item.read()).hexdigest()) for item in items]
+            for name, items in job.inputs.items()
+        },
+    }
+    with Path(job.parameters["attempt_log"]).open("ab", buffering=0) as file:  # One write is atomic.
+        file.write(json.dumps(attempt).encode() + b"\n")
+    if job.stage == "measure":
+        columns = [convert_to_arrow(np.full(1, value)) for value in (job.ra, job.dec)]
+        outputs["catalog"] = pa.Table.from_arrays(columns, ["ra", "dec"])
+    return outputs
+
+
+def _get_key(job: Any) -> list[int]:
+    return [value for name in KEY_COLUMNS if (value := getattr(job, name, None)) is not None]

@@ -128,6 +128,7 @@ class RecordingNetwork:
                         lease, "lease_id", "block", "epoch", "attempt", "exclusion_reason", "is_probe"
                     )
                     | {"jobs": list(BitMap.deserialize(lease.jobs))}
+                    | {"inputs": [(file.block, file.digest.hex()) for file in lease.inputs]}
                     for lease in reply.leases
                 ]
                 return {"leases": leases, "cancelled_lease_ids": reply.cancelled_lease_ids}

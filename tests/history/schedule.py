@@ -8,9 +8,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from skyledger.config.cluster import Role
-from skyledger.config.scenario import Action, Fault, FaultRole, Scenario, load_scenario
+from skyledger.config.scenario import OWNER_SITE, Action, Fault, FaultRole, Scenario, load_scenario
 
 CAMPAIGN_PATH = Path(__file__).with_name("campaign.toml")
+GRAPH_PATH = Path(__file__).with_name("graph.toml")
+FIRST_GRAPH_SEED = 2_000_000
 SITE_ACTIONS = (Action.ISOLATE_SITE, Action.KILL_SITE, Action.DESTROY_SITE)
 LINK_ACTIONS = (Action.CUT_LINK, Action.LIMIT_LINK, Action.RESET_LINK)
 DATA_LOSS_ACTIONS = (
@@ -33,7 +35,7 @@ MINORITY_ONLY_RATE = 0.25
 
 
 def draw_scenario(seed: int) -> Scenario:
-    random, scenario = Random(seed), load_scenario(CAMPAIGN_PATH)
+    random, scenario = Random(seed), load_scenario(GRAPH_PATH if seed >= FIRST_GRAPH_SEED else CAMPAIGN_PATH)
     campaign = scenario.campaign
     policy = replace(
         campaign.policy,
@@ -42,11 +44,23 @@ def draw_scenario(seed: int) -> Scenario:
     )
     exposures = replace(campaign.exposures, synthetic=replace(campaign.exposures.synthetic, seed=seed))
     testbed = replace(scenario.testbed, registry_nodes=random.choice((3, 5)))
+    faults = _draw_faults(random, scenario.sites, testbed.registry_nodes // 2)
     return replace(
         scenario,
         campaign=replace(campaign, policy=policy, exposures=exposures),
         testbed=testbed,
-        faults=tuple(_draw_faults(random, scenario.sites, testbed.registry_nodes // 2)),
+        faults=(*faults, _draw_barrier_fault(random)) if seed >= FIRST_GRAPH_SEED else tuple(faults),
+    )
+
+
+def _draw_barrier_fault(random: Random) -> Fault:
+    """Stop the site that starts a stage after a barrier, before or after it has a result."""
+    return Fault(
+        random.choice((Action.ISOLATE_SITE, Action.KILL_SITE)),
+        OWNER_SITE,
+        at_stage=random.choice(("summarize", "fit", "fit", "fit", "reprocess")),
+        delay_s=round(random.uniform(0, 3), 1),
+        duration_s=round(random.uniform(5, 2 * MAX_DURATION_S), 1),
     )
 
 

@@ -29,6 +29,25 @@ def hide_shortage_of_copies(example: Example) -> None:
     example.replies["late records"]["required_holders"] = ["lyra", "westhaven"]
 
 
+def lease_unaccepted_manifest(example: Example) -> None:
+    example.release.blocks[0].stage, example.release.blocks[1].stage = "fit", "summarize"
+    example.add_poll("fit poll", "westhaven", "v2", build_lease(0, 1) | {"inputs": [[1, "33" * 32]]})
+
+
+def add_fit_attempt(inputs: list, result: str = "accepted") -> Callable[[Example], None]:
+    def add_attempt(example: Example) -> None:
+        example.release.output_digests |= {
+            ("fit.result", ()): "accepted",
+            ("calibrate.sources", (7, 0)): "first",
+            ("calibrate.sources", (7, 1)): "second",
+        }
+        example.add_event(
+            None, "attempt", stage="fit", key=[], result=result, inputs={"calibrate.sources": inputs}
+        )
+
+    return add_attempt
+
+
 def move_fault_to_past(example: Example) -> None:
     for event in example.events:
         if event.kind == "fault":
@@ -167,6 +186,12 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         ),
         "other bytes": lambda example: example.release.consumed_images.update({99: [(("7", 0), b"old")]}),
     },
+    "check_leased_inputs": {"unaccepted manifest": lease_unaccepted_manifest},
+    "check_attempt_inputs": {
+        "other bytes": add_fit_attempt([[[7, 0], "first"], [[7, 1], "revoked"]]),
+        "unknown result": add_fit_attempt([[[7, 0], "first"], [[7, 1], "second"]], "other"),
+    },
+    "check_complete_inputs": {"missing input": add_fit_attempt([[[7, 0], "first"]])},
     "check_overcounts": {
         "done before report": edit_reply("first status", done_job_count=2),
         "partial block accepted": edit_reply("first status", accepted_job_count=1),
@@ -363,6 +388,11 @@ def test_planted_violation_is_rejected(check: str, name: str) -> None:
     example = Example()
     VIOLATIONS[check][name](example)
     assert check in example.list_failed_checks()
+
+
+def test_survey_job_that_read_every_accepted_input_is_accepted() -> None:
+    add_fit_attempt([[[7, 0], "first"], [[7, 1], "second"]])(example := Example())
+    assert example.list_failed_checks() == set()
 
 
 def test_every_check_has_a_planted_violation() -> None:

@@ -15,6 +15,7 @@ from skyledger.config.reuse import RerunConfig
 from skyledger.config.scenario import Action, Fault, Scenario
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.synthetic import generate_exposures
+from tests.history.checker.events import ATTEMPT_LOG
 from tests.history.overload import SERVICE_TIMES_S, STORAGE, OverloadFault
 from tests.history.pipeline import FAILING_MAX_ATTEMPTS
 from tests.history.schedule import LAST_TRIGGER_S
@@ -43,6 +44,8 @@ class Workload(NamedTuple):
 
 def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scenario, Workload]:
     """The result keeps every fault of `scenario`. `directory` receives the exposure table."""
+    if scenario.campaign.pipeline.stages:
+        scenario = add_attempt_log(scenario, directory)
     if seed % FAULTS_ONLY_PERIOD == 0:
         return scenario, Workload()
     random, workload = Random(f"workload-{seed}"), Workload(seed)
@@ -70,6 +73,11 @@ def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scena
             *_postpone_faults(faults[1:], SUPERSEDE_AFTER_S / 2),
         )
     return replace(scenario, campaign=campaign, faults=faults), workload
+
+
+def add_attempt_log(scenario: Scenario, directory: Path) -> Scenario:
+    path = directory.absolute() / "history" / ATTEMPT_LOG
+    return replace(scenario, campaign=set_parameters(scenario.campaign, attempt_log=str(path)))
 
 
 def draw_overloads(seed: int, scenario: Scenario) -> tuple[OverloadFault, ...]:

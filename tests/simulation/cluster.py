@@ -249,10 +249,15 @@ class SimulatedCluster:
         await self._retry_command(lambda client: client.commit_action(name, action), site)
 
     async def verify_release(self, site: str = LYRA) -> None:
-        report, _ = await self._retry_command(
-            partial(verify_stored_release, campaign=self.campaign.spec.name), site
-        )
-        check_rule("P4", not report.problems, "the release does not verify: %s", report.problems)
+        name = self.campaign.spec.name
+
+        async def list_problems(client: OperatorClient) -> list[str]:
+            if (await client.get_records(name)).release is None:
+                raise RpcError(ErrorCode.NOT_FOUND, f"{client.site} has yet to learn of the release")
+            return (await verify_stored_release(client, name))[0].problems
+
+        problems = await self._retry_command(list_problems, site)
+        check_rule("P4", not problems, "the release does not verify: %s", problems)
 
     async def finish_campaign(self) -> Release:
         """Require a consistent release and restored copies, with no manual step."""

@@ -18,13 +18,18 @@ from skyledger.registry.leader.replication import describe_block_files
 from skyledger.registry.progress import BlockProgress
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.store.client import StoreClient
+from skyledger.worker.preparation import LeasePreparer
 
 _RULES = "skyledger.ledger.rules"
 _CHECK_SITE_STATE = "skyledger.node.rejoin.RejoinMonitor.check_site_state"
 _DESCRIBE_RETENTION = "skyledger.ledger.retention.describe_retention"
-_GET_READABLE_MANIFEST = "skyledger.registry.campaign.SiteCampaign.get_readable_manifest"
+_SITE_CAMPAIGN = "skyledger.registry.campaign.SiteCampaign"
+_GET_READABLE_MANIFEST = f"{_SITE_CAMPAIGN}.get_readable_manifest"
 
 _accept_checkpoint = LedgerMachine._accept_checkpoint
+_close_downstream = rules.close_downstream
+_describe_lease = LeasePreparer._describe_lease
+_has_barrier_inputs = SiteCampaign.has_barrier_inputs
 _describe_retention = retention.describe_retention
 _get_readable_manifest = SiteCampaign.get_readable_manifest
 _is_held_elsewhere = rules.is_held_elsewhere
@@ -128,6 +133,30 @@ def _omit_records(seal, options, **keys):
     return describe_block_files(replace(seal, record_count=0), options, **keys)
 
 
+def _revoke_across_barriers(campaign, previous_owner, moves):
+    owners = _close_downstream(campaign, previous_owner, moves)
+    readers = {reader for block in owners for reader in campaign.graph.barrier_readers[block]}
+    return {reader: campaign.records[reader].owner for reader in readers} | owners
+
+
+def _await_local_inputs(campaign, site):
+    return BitMap(
+        source for block in campaign.unaccepted_blocks[site] for source in campaign.graph.inputs[block]
+    )
+
+
+def _wait_for_whole_phases(campaign, block):
+    graph = campaign.graph
+    earlier = (each for each in range(graph.block_count) if graph.get_phase(each) < graph.get_phase(block))
+    return all(campaign.ledger.records[each].seal for each in earlier) and _has_barrier_inputs(
+        campaign, block
+    )
+
+
+def _run_jobs_without_inputs(*arguments):
+    return _describe_lease(*arguments)._replace(exclusions={})
+
+
 MUTATIONS = {
     "no_r2_copies": {
         "skyledger.worker.service.StoreClient": _create_single_copy_client,
@@ -203,6 +232,19 @@ MUTATIONS = {
             position.sequence <= machine.ledger.sequence
         )
     },
+    "no_r23_acceptance": {
+        f"{_SITE_CAMPAIGN}.get_barrier_manifest": _read_any_current_version,
+    },
+    "no_r23_local_closure": {f"{_RULES}.close_downstream": _revoke_across_barriers},
+    "no_r23_transitive_demand": {
+        "skyledger.registry.scheduling.balancing.find_awaited_blocks": _await_local_inputs,
+        "skyledger.registry.scheduling.balancing.Balancer._select_extra_blocks": lambda *_: BitMap(),
+    },
+    "no_r23_own_inputs": {f"{_SITE_CAMPAIGN}.has_barrier_inputs": _wait_for_whole_phases},
+    "no_r23_exclusion": {
+        "skyledger.worker.preparation.LeasePreparer._describe_lease": _run_jobs_without_inputs
+    },
+    "no_approval": {"skyledger.ledger.campaign.Campaign.awaits_approval": lambda *_: False},
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

@@ -170,7 +170,7 @@ def build_small_plan(
 def restrict_plan(plan: Plan, site_sets: tuple[tuple[str, ...], ...]) -> Plan:
     if not site_sets:
         return plan
-    indexes = [block % len(site_sets) for block in range(plan.graph.shard_count, plan.graph.block_count)]
+    indexes = [block % len(site_sets) for block in plan.graph.image_blocks]
     graph = msgspec.structs.replace(plan.graph, site_sets=list(site_sets), site_set_indexes=indexes)
     return replace(plan, graph=graph)
 

@@ -8,6 +8,7 @@ import pytest
 from tests.simulation import (
     test_expected_failures,
     test_fenced_receipts,
+    test_graphs,
     test_identity,
     test_operations,
     test_outages,
@@ -23,6 +24,7 @@ from tests.simulation import (
     test_suspensions,
     test_upgrade,
 )
+from tests.simulation.graphs import CHAIN
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.mutations import apply_mutations
 from tests.simulation.overload import Bottleneck
@@ -81,6 +83,16 @@ CASES = [
             test_suspensions.test_store_that_is_suspended_across_a_restore_deletes_no_accepted_pack, False
         ),
     ),
+    ("no_r23_acceptance", "R23.1", test_graphs.test_fit_that_was_sealed_at_a_cut_off_site_is_never_read),
+    ("no_r23_local_closure", "R23.2", test_graphs.test_site_takes_every_block_that_it_transitively_waits_for),
+    (
+        "no_r23_transitive_demand",
+        "liveness",
+        test_graphs.test_site_takes_every_block_that_it_transitively_waits_for,
+    ),
+    ("no_r23_own_inputs", "liveness", test_graphs.test_job_waits_for_its_own_inputs_and_not_for_the_phase),
+    ("no_r23_exclusion", "R23.4", partial(test_graphs.test_job_without_a_remaining_input_is_excluded, CHAIN)),
+    ("no_approval", "approval", test_graphs.test_readers_wait_for_the_approval_of_an_accepted_result),
     ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("drain_moves_started_blocks", "P1", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
     ("drain_waits_for_nothing", "drain", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),

@@ -102,6 +102,10 @@ async def start_first_campaign(cluster: SimulatedCluster) -> Plan:
 
 
 async def check_release(cluster: SimulatedCluster, name: str) -> None:
+    while (
+        await cluster.operators[LYRA].get_status(name)
+    ).release is None:  # Another site may have published.
+        await asyncio.sleep(0.1)
     report, _ = await verify_stored_release(cluster.operators[LYRA], campaign=name)
     assert report.problems == []
     assert (

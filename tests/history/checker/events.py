@@ -13,6 +13,7 @@ from typing import Any
 
 FORMAT = "skyledger.history.v3"
 FILE_SUFFIX = ".jsonl.gz"
+ATTEMPT_LOG = "attempts.jsonl"  # The functions of a graph append what each attempt read and returned.
 GZIP_WINDOW_BITS = 31
 
 
@@ -34,6 +35,11 @@ class Event:
 def load_events(directory: Path) -> list[Event]:
     """Read all history files below `directory`. Each subdirectory counts as one machine."""
     events = [event for path in sorted(directory.rglob(f"*{FILE_SUFFIX}")) for event in _load_file(path)]
+    for path in directory.rglob(ATTEMPT_LOG):  # Its lines have no ticks.
+        lines = path.read_text().splitlines()
+        events += [
+            Event(str(path.parent), path.name, None, 0, 0.0, "attempt", json.loads(line)) for line in lines
+        ]
     return sorted(events, key=lambda event: (event.machine, event.tick))
 
 

@@ -98,6 +98,7 @@ class History:
         self.site_sizes = {event.site: event.data for event in events if event.kind == "header"}
         self.faults = _collect_faults(events)
         self.inventories = [event for event in events if event.kind == "inventory"]
+        self.attempts = [event.data for event in events if event.kind == "attempt"]
         settings = next((event.data for event in events if event.kind == "settings"), {})
         self.readable_sites: dict[str, list[str]] = settings.get("readable_sites", {})  # By exposure id.
         self.link_caps = {frozenset(sites): mbit_s for *sites, mbit_s in settings.get("link_caps", ())}

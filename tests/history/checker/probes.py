@@ -10,14 +10,14 @@ from tests.history.checker.release import Release
 class MachineStage(NamedTuple):
     site: str  # All sites of a testbed may share one host name.
     machine: str | None
-    is_image_stage: bool
+    stage: str
 
 
 class ProbeTable:
     def __init__(self, history: History, release: Release) -> None:
         requests = [call.request for call in history.calls["work.poll"]]
         self._machines = {event.process: event.data.get("machine") for event in requests}
-        self._image_blocks = {block for block, _ in release.image_keys}
+        self._stages = {index: block.stage for index, block in release.blocks.items()}
         # Each maps a lease id to the poll that received the probe, or that reported the success.
         self._probes: defaultdict[MachineStage, dict[int, Call]] = defaultdict(dict)
         self._successes: defaultdict[MachineStage, dict[int, Call]] = defaultdict(dict)
@@ -52,4 +52,4 @@ class ProbeTable:
 
     def _build_key(self, call: Call, block: int) -> MachineStage:
         machine = self._machines.get(call.request.process)
-        return MachineStage(call.request.site, machine, block in self._image_blocks)
+        return MachineStage(call.request.site, machine, self._stages.get(block, ""))

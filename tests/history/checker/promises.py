@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from tests.history.checker import (
     attempts,
     audit,
+    barriers,
     cancellation,
     commands,
     control,
@@ -90,6 +91,7 @@ CHECKS = {
         cancellation.check_cancelled_files,
     ),
     "R17": (reuse.check_reused_results, reuse.check_superseded_work, reuse.check_prune_order),
+    "R23": (barriers.check_leased_inputs, barriers.check_attempt_inputs, barriers.check_complete_inputs),
     "commands": (
         commands.check_command_outputs,
         commands.check_exit_codes,
@@ -125,6 +127,9 @@ def measure_coverage(history: History, release: Release) -> dict[str, int]:
         "isolated_jobs": isolation.count_isolated_jobs(history),
         "unanswered_reports": sum(item.verdict is None for item in history.completions),
         "consumed_images": sum(map(len, release.consumed_images.values())),
+        "barrier_inputs": sum(1 for _ in barriers.list_barrier_inputs(history, release)),
+        "recorded_attempts": len(history.attempts),
+        "fit_attempts": sum(attempt["stage"] == "fit" for attempt in history.attempts),
         "statuses": len(history.list_replies("campaign.status")),
         "stale_statuses": sum(reply["stale"] for _, reply in history.list_replies("campaign.status")),
         "submissions": len(history.list_replies("campaign.submit")),

@@ -18,6 +18,9 @@ from tests.history.checker.rows import fingerprint_manifest_row
 INPUT_COLUMNS = ["input_exposure_id", "input_detector", "input_sha256"]
 ROOT_PATHS = ("plan.bin", "ownership.json", "operations.json", "software.json", "provenance/", "index/")
 
+KEY_COLUMNS = ("exposure_id", "detector", "patch")
+RAW_STAGES = ("images", "calibrate")  # Their jobs read raw images only.
+
 ImageKey = tuple[str, int]  # Exposure id and detector.
 
 
@@ -28,6 +31,7 @@ class Block:
     digest: str
     fingerprints: list[str]  # By job.
     inputs: dict[int, str] = field(default_factory=dict)  # Manifest digests by block.
+    stage: str = ""  # The name of its directory in `provenance`.
 
 
 @dataclass
@@ -45,6 +49,8 @@ class Release:
     images: dict[ImageKey, bytes | None] = field(default_factory=dict)  # Digests of the "image" outputs.
     image_keys: dict[tuple[int, int], ImageKey] = field(default_factory=dict)  # By block and job.
     consumed_images: dict[int, list[tuple[ImageKey, bytes]]] = field(default_factory=dict)  # By patch.
+    # By "STAGE.OUTPUT" and the job's key. An excluded job has none.
+    output_digests: dict[tuple[str, tuple[int, ...]], str] = field(default_factory=dict)
     file_errors: list[str] = field(default_factory=list)
 
 
@@ -63,7 +69,7 @@ def load_release(directory: Path) -> Release:
     release = Release(
         root_digest=summary["root_digest"],
         tree_digest=_hash_listing("", digests),
-        job_count=summary["image_job_count"] + summary["patch_job_count"],
+        job_count=sum(summary["job_counts"].values()),
         reassignments=json.loads((directory / "ownership.json").read_text())["history"],
         audit_log=operations["audit_log"],
         pipeline_parameters={item["version"]: item.get("parameters", {}) for item in operations["pipelines"]},
@@ -74,8 +80,10 @@ def load_release(directory: Path) -> Release:
     leaves, patch_rows = _read_leaves(directory), _read_catalog(directory)
     for path in sorted(directory.glob("provenance/*/*.parquet")):
         for row in _load_manifest(release, path):
-            if "patch" in row:
+            if "catalog_size" in row:
                 _load_leaf(release, row, leaves.pop(row["patch"], None), patch_rows.pop(row["patch"], []))
+            elif path.parent.name not in RAW_STAGES:
+                continue
             elif (key := (str(row["exposure_id"]), row["detector"])) in release.images:
                 release.file_errors.append(f"exposure and detector {key} have two rows")
             else:
@@ -98,9 +106,14 @@ def _load_manifest(release: Release, path: Path) -> list[dict[str, Any]]:
         inputs={
             block: base64.b64decode(digest).hex() for _, block, _, _, digest, _size, _home in header["inputs"]
         },
+        stage=path.parent.name,
     )
     for job, row in enumerate(rows):
-        if "exposure_id" in row:
+        key = tuple(row[name] for name in KEY_COLUMNS if name in row)
+        for name in header["outputs"]:
+            if digest := row[f"{name}_sha256"]:
+                release.output_digests[f"{path.parent.name}.{name}", key] = digest.hex()
+        if "detector" in row:
             release.image_keys[header["block"], job] = str(row["exposure_id"]), row["detector"]
         if row.get("reused_from"):
             release.reused_from[header["block"], job] = row["reused_from"]
@@ -128,7 +141,8 @@ def _read_leaves(directory: Path) -> dict[int, bytes]:
     leaves = {int(path.stem.removeprefix("Npix=")): path.read_bytes() for path in paths}
     for path in directory.glob("leaves/catalog/*"):
         with path.open("rb") as archive:
-            for row in pq.read_table(directory / f"provenance/patches/{path.stem}.parquet").to_pylist():
+            (manifest_path,) = directory.glob(f"provenance/*/{path.stem}.parquet")
+            for row in pq.read_table(manifest_path).to_pylist():
                 if row["catalog_size"] and row["patch"] not in leaves:
                     leaves[row["patch"]] = archive.read(row["catalog_size"])
     return leaves

@@ -61,6 +61,7 @@ class Monitor:
         self.allowed_moves = {MoveReason.REBALANCE, MoveReason.FENCE, MoveReason.STALL}
         self.event_counts: Counter[str] = self.registry.entry_counts
         self.machines: dict[str, RegistryMachine] = {}
+        self._status_requests: dict[int, tuple[object, int]] = {}  # By id: the sequence when each arrived.
         self._publications: list[tuple[NetworkEvent, list[float]]] = []  # With start and end timestamps.
 
     def observe_ledger_entry(
@@ -122,6 +123,12 @@ class Monitor:
             self._observe_publication(event)
         elif event.method is COMMIT_ACTION and event.kind == "reply" and event.error is None:
             self.control.check_acknowledgement(event.request)
+        elif event.method is GET_STATUS and event.kind == "request":
+            machine = self.machines.get(event.target)
+            self._status_requests[id(event.request)] = (
+                event.request,
+                machine.ledger.sequence if machine else 0,
+            )
         elif event.reply is None:
             return
         elif event.method is REPORT_WORK and not (
@@ -135,7 +142,8 @@ class Monitor:
                     self.ledger.degraded_times[get_site(event.target), file] = get_virtual_time()
         elif event.method is GET_STATUS:
             sequence = self.machines[event.target].ledger.sequence
-            self.view.check_status(event.reply, event.target, sequence, event.started_at)
+            _, first_sequence = self._status_requests.pop(id(event.request), (None, sequence))
+            self.view.check_status(event.reply, event.target, first_sequence, sequence, event.started_at)
             self.control.check_status(event.reply, sequence)
 
     def _check_move(self, command: Reassign, previous: LedgerFacts) -> None:

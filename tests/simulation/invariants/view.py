@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from skyledger.protocol.operator import Status
+from skyledger.protocol.problems import ProblemKind
 from skyledger.system.clock import get_time
 from tests.simulation.invariants.ledger import LedgerChecker
 from tests.simulation.invariants.registry import RegistryChecker
@@ -23,10 +24,16 @@ class ViewChecker:
         # By observer and campaign, then by node and accepted count: the time of the first such reply.
         self._reply_times: defaultdict[tuple[str, str], dict[tuple[str, int], float]] = defaultdict(dict)
 
-    def check_status(self, status: Status, node: str, sequence: int, started_at: float) -> None:
-        """Check a status that `node` built after `started_at` from the ledger's prefix up to `sequence`."""
-        self.states.add(status.state)
-        if status.state == "blocked":
+    def check_status(
+        self, status: Status, node: str, first_sequence: int, sequence: int, started_at: float
+    ) -> None:
+        """`node` had the ledger's prefix up to `first_sequence` at `started_at`, and now has `sequence`."""
+        blocking_kinds = {problem.kind for problem in status.problem_details if problem.is_blocking}
+        awaits_approval = any(stage.approval == "required" for stage in status.stages.values()) and (
+            status.stale or ProblemKind.APPROVAL in blocking_kinds
+        )
+        self.states.add(state := "awaiting approval" if awaits_approval else status.state)
+        if state == "blocked":
             check_rule("P4", self.may_be_blocked(status), "blocked by %s", status.problems)
         for site, start in self.silent_since.items():
             # A node cannot measure the time for which its clock was stopped.
@@ -52,6 +59,6 @@ class ViewChecker:
             and status.done_job_count <= self._registry.count_done_jobs(facts[name])
             and (status.release is None) == (facts[name].release is None)
             for index, facts in reversed(self._ledger.history.items())
-            if name in facts and (index == sequence or (is_frozen and index < sequence))
+            if name in facts and (0 if is_frozen else first_sequence) <= index <= sequence
         )
         check_rule("R9", is_justified, "no ledger prefix up to %d justifies %s", sequence, status)
