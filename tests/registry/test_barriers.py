@@ -129,3 +129,15 @@ def test_longest_chain_goes_first_only_near_the_end_of_a_phase(slot_count, expec
     site.poll_work("a", slot_count)
     site.scheduler.handle_tick(0.0, can_checkpoint=True)
     assert list_leased_stages(site.poll_work("a", slot_count))[0] == expected
+
+
+def test_worker_gets_only_its_stages_and_a_stage_without_a_worker_is_a_problem():
+    site = build_site()
+    accept_stages(site, "calibrate", "summarize")
+    assert site.poll_work("a", 8, stages=("reprocess", "coadd")) == []
+    (problem,) = site.scheduler.find_oversized_jobs()
+    assert "start a worker whose --stages has fit" in str(problem)
+    assert list_leased_stages(site.poll_work("b", 1, stages=("fit",))) == ["fit"]
+    accept_stages(site, "fit")
+    assert site.poll_work("b", 1, stages=("fit",)) == []
+    assert list_leased_stages(site.poll_work("a", 8, stages=("reprocess", "coadd"))) == ["reprocess"]

@@ -1,7 +1,6 @@
 """Graphs of stages, with and without faults at their barriers (R23, R24)."""
 
 import asyncio
-import os
 
 import pytest
 from pyroaring import BitMap
@@ -15,11 +14,9 @@ from tests.simulation.invariants.violations import check_rule
 from tests.simulation.scripting import get_stage_owner, run_graph, wait_for_stage_start
 from tests.simulation.settings import LYRA, NORTHMOOR
 
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.skipif("TEST_GRAPHS" not in os.environ, reason="`submit` refuses graphs of stages"),
-]
+pytestmark = pytest.mark.slow
 
+LACKS_REPEATS = pytest.mark.skip(reason="`submit` refuses a stage with repeats")
 SLOW_FIT = {"job_seconds": 0.1, "stage_seconds": {"fit": 3.0}}
 
 
@@ -74,7 +71,9 @@ def test_job_waits_for_its_own_inputs_and_not_for_the_phase() -> None:
 
 
 @pytest.mark.parametrize(
-    "graph", [CHAIN, RELEASE, TEMPLATES, REPEATS], ids=["chain", "release", "templates", "repeats"]
+    "graph",
+    [CHAIN, RELEASE, TEMPLATES, pytest.param(REPEATS, marks=LACKS_REPEATS)],
+    ids=["chain", "release", "templates", "repeats"],
 )
 def test_job_without_a_remaining_input_is_excluded(graph) -> None:
     policy = Policy(max_excluded_fraction=1.0)
@@ -102,11 +101,13 @@ def test_readers_wait_for_the_approval_of_an_accepted_result() -> None:
     run_graph(APPROVAL, 3, delay_approval)
 
 
+@LACKS_REPEATS
 def test_repeated_stage_runs_no_job_without_a_fault() -> None:
     cluster = run_graph(REPEATS, policy=Policy(keep_intermediates=False))
     assert cluster.pipeline.count_starts("pixels") == 0
 
 
+@LACKS_REPEATS
 def test_repeated_stage_runs_the_jobs_of_a_lost_site_again() -> None:
     async def destroy_site(cluster: SimulatedCluster) -> None:
         await wait_for_stage_start(cluster, "fit")

@@ -20,10 +20,13 @@ class Resources(Message, frozen=True):
     memory_mib: _Amount = 0
     # A worker's time limit, or 0 if it has none. A job needs time only after a time limit has interrupted it.
     time_limit_s: _Amount = 0
+    # Set by a leader: the only stages that a worker runs, and a job's stage if the site has such a worker.
+    stages: tuple[str, ...] = ()
 
     def can_hold(self, job: "Resources") -> bool:
         has_time = not self.time_limit_s or job.time_limit_s <= self.time_limit_s
-        return job.cores <= self.cores and job.memory_mib <= self.memory_mib and has_time
+        has_stage = not self.stages or all(map(self.stages.__contains__, job.stages))
+        return job.cores <= self.cores and job.memory_mib <= self.memory_mib and has_time and has_stage
 
     def __str__(self) -> str:
         parts = {
@@ -31,7 +34,8 @@ class Resources(Message, frozen=True):
             "memory_gb": round(self.memory_mib / MIB_PER_GB, 2),
             "time_limit_s": self.time_limit_s,
         }
-        return " and ".join(f"{name} = {value:g}" for name, value in parts.items() if value)
+        texts = [f"{name} = {value:g}" for name, value in parts.items() if value]
+        return " and ".join(texts + [f"--stages {','.join(self.stages)}"] * bool(self.stages))
 
 
 NO_RESOURCES = Resources()

@@ -6,6 +6,7 @@ starts again from its stage's `memory_gb`.
 
 import math
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.protocol.resources import Resources, convert_to_mib, get_stage_resources
@@ -20,10 +21,14 @@ MAX_TIME_LIMIT_SHARE = 0.75
 class JobDemands:
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
+        self.names_stages = False  # Only then do stages of equal needs have different demands.
         self._raised_jobs: dict[int, dict[Resources, BitMap]] = {}  # By block, with disjoint sets of jobs.
 
     def get_initial_demand(self, block: int) -> Resources:
-        return get_stage_resources(self._get_stage(block))
+        demand = get_stage_resources(self._get_stage(block))
+        return (
+            replace(demand, stages=(self._campaign.get_stage_name(block),)) if self.names_stages else demand
+        )
 
     def split_jobs(self, block: int, jobs: BitMap) -> list[tuple[Resources, BitMap]]:
         """Return the groups of `jobs` that need the same resources, the largest first."""
@@ -35,7 +40,7 @@ class JobDemands:
         groups = {initial: jobs - BitMap.union(BitMap(), *self._raised_jobs[block].values())}
         for raised, raised_jobs in self._raised_jobs[block].items():
             memory_mib = max(initial.memory_mib, min(raised.memory_mib, max_memory_mib))
-            demand = Resources(initial.cores, memory_mib, raised.time_limit_s)
+            demand = replace(initial, memory_mib=memory_mib, time_limit_s=raised.time_limit_s)
             groups.setdefault(demand, BitMap()).update(jobs & raised_jobs)
         demands = sorted(groups, key=lambda demand: (-demand.time_limit_s, -demand.memory_mib))
         return [(demand, groups[demand]) for demand in demands if groups[demand]]
@@ -43,7 +48,9 @@ class JobDemands:
     def raise_demand(self, block: int, jobs: BitMap, minimum: Resources) -> None:
         for demand, selected in self.split_jobs(block, jobs):
             memory_mib = max(demand.memory_mib, minimum.memory_mib)
-            raised = Resources(demand.cores, memory_mib, max(demand.time_limit_s, minimum.time_limit_s))
+            raised = replace(
+                demand, memory_mib=memory_mib, time_limit_s=max(demand.time_limit_s, minimum.time_limit_s)
+            )
             if raised != demand:
                 self.reset_demand(block, selected)
                 self._raised_jobs.setdefault(block, {}).setdefault(raised, BitMap()).update(selected)

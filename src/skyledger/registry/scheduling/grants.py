@@ -150,7 +150,9 @@ class GrantBuilder:
         return remaining_s >= limit_s / 2 and not self.table.count_concurrent_jobs(longer_demand)
 
     def _select_suitable_jobs(self, block: int, jobs: BitMap, demand: Resources) -> BitMap:
-        if not self._has_time(block, demand):
+        # A straggler's demand may precede the site's first worker with `stages`.
+        is_allowed = self.worker.resources.can_hold(Resources(stages=(self.campaign.get_stage_name(block),)))
+        if not (is_allowed and self._has_time(block, demand)):
             return BitMap()
         return self.attributor.select_preferred_jobs(self.worker.machine, block, jobs, demand, self.now)
 

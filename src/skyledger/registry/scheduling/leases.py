@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from operator import attrgetter
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.protocol.resources import NO_RESOURCES, Resources, count_concurrent_jobs
@@ -122,6 +123,7 @@ class LeaseTable:
         self.machines: dict[str, dict[str, WorkerState]] = {}  # `workers`, by machine.
         # Each machine's worker count. A size stays, with no machine, after its last worker has left.
         self.machines_by_size: defaultdict[Resources, Counter[str]] = defaultdict(Counter)
+        self.has_restricted_workers = False  # A worker that runs only some stages has polled.
         self.last_lease_id = 0
         self._join_count = 0
         self._latest_starts: dict[tuple[str, str], WorkerState] = {}  # By `restart_key`.
@@ -145,6 +147,9 @@ class LeaseTable:
         return sum(map(len, self.live_workers.values()))
 
     def update_worker(self, request: PollRequest, sent_at: float) -> WorkerState:
+        if request.stages:
+            request = replace(request, resources=replace(request.resources, stages=request.stages))
+            self.has_restricted_workers = True
         if (worker := self.workers.get(request.worker)) is None:
             self._join_count += 1
             worker = WorkerState(request.worker, request.machine or request.worker, self._join_count)
@@ -242,7 +247,7 @@ class LeaseTable:
         for size in sorted(
             sizes, key=lambda item: (-(item.time_limit_s or math.inf), -item.memory_mib, -item.cores)
         ):
-            if not any(other.can_hold(size) for other in largest):
+            if not any(other.can_hold(size) and (size.stages or not other.stages) for other in largest):
                 largest.append(size)
         return tuple(largest)
 

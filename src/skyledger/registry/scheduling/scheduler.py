@@ -226,6 +226,8 @@ class Scheduler:
                 f"no worker at {site} fits {stage} jobs that need {demand}; the largest has {largest}",
                 "start a worker with a longer time limit, or run `skyledger jobs retry` or `jobs exclude`"
                 if demand.time_limit_s
+                else f"start a worker whose --stages has {stage}"
+                if not self.attributor.machines.has_fitting_worker(Resources(stages=demand.stages))
                 else "start a larger worker, or lower the stage's needs with `skyledger pipeline update`",
             )
 
@@ -240,6 +242,9 @@ class Scheduler:
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:
         """A worker that cannot run the current pipeline gets only exclusions."""
+        if self.leases.has_restricted_workers and not self.queue.demands.names_stages:
+            self.queue.demands.names_stages = True
+            self.queue.start_rebuild()
         is_full = is_occupied(worker, self.durations, self.queue.max_job_bytes)
         if worker.slot_count == 0 or (is_full and not self.queue.has_exclusions):
             return []
