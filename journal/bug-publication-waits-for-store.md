@@ -16,6 +16,9 @@ and the [fault budget](../docs/guarantees.md#fault-budget) allows each other sit
 **Earlier files** need no such copy. A site that the ledger lists as a block's holder, or that has recorded the plan, once had `pack_copies` copies. Each is still on its store, or its loss has used the budget.
 The attempt still rereads a whole copy there. A replica that the attempt itself creates with one copy does not count.
 
+A restore can remove every copy, and a repair beside a dead store then fetches only one. So this rule applies only if a store has reported the token of the last complete audit,
+which a restore would have changed. The cost: after all of a site's nodes have restarted, it waits for a store that has not returned. A flag in the log would be exact, but a site can rejoin before it has a leader to commit one.
+
 **Only as a last step.** The publisher first asks the holders and then the other sites, as before. It asks a site to do without a store only for files that are still short, and only while a store there is down.
 Those files are therefore read twice. A site whose stores are all up, but full, still waits.
 

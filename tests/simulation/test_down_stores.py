@@ -14,6 +14,7 @@ from skyledger.release.publish import publish_release
 from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.cluster import run_cluster
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN, Settings
+from tests.simulation.test_site_restore import restart_as_restored
 
 pytestmark = pytest.mark.slow
 
@@ -98,6 +99,27 @@ def test_new_replica_with_one_copy_does_not_count():
             ReleaseRefusedError, match=f"{FileKind.MANIFEST.name.lower()} .* block {record.block},"
         ):
             await publish_release(cluster.operators[record.holders[0]])
+
+    run_cluster(run_script, SETTINGS)
+
+
+def test_replica_that_a_restored_site_has_fetched_only_once_does_not_count():
+    async def run_script(cluster):
+        dead_stores = await complete_and_kill_stores(cluster, SITES)
+        record = next(item for item in cluster.campaign.records.values() if len(item.holders) == 2)
+        site, restored_site = record.holders
+        stores = cluster.list_hosts(restored_site, Role.STORE)
+        for host in stores:  # The backup precedes every file.
+            host.wipe_disk()
+        restart_as_restored(cluster.list_hosts(restored_site, Role.REGISTRY))
+        stores[0].start()
+        await asyncio.sleep(40)
+        with pytest.raises(ReleaseRefusedError) as refusal:
+            await publish_release(cluster.operators[site])
+        assert not refusal.value.is_permanent
+        for host in dead_stores:
+            host.start()
+        await cluster.publish_release()
 
     run_cluster(run_script, SETTINGS)
 

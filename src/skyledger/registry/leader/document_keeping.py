@@ -32,13 +32,13 @@ class DocumentKeeper:
         """Return whether `file`, of which the site has a whole copy, now survives the site's fault budget.
 
         A file that once had `pack_copies` here does: a store that has lost its copy has used that budget.
+        A restore can remove all copies, so that holds only if none has happened since the last audit.
         """
-        campaign = self._context.get_campaign(file.campaign)
+        campaign, is_unrestored = self._context.get_campaign(file.campaign), self._monitor.has_audited_store()
         if file.kind == FileKind.MANIFEST:
-            return file.block in campaign.ledger.held_blocks[campaign.site]
-        return (file == campaign.ledger.spec.plan and campaign.state.has_plan) or await self._keep_document(
-            file
-        )
+            return is_unrestored and file.block in campaign.ledger.held_blocks[campaign.site]
+        is_held_plan = is_unrestored and file == campaign.ledger.spec.plan and campaign.state.has_plan
+        return is_held_plan or await self._keep_document(file)
 
     async def _keep_document(self, file: FileRef) -> bool:
         """Return whether the site's log has all of `file`, which this site's stores must be able to read."""

@@ -296,6 +296,11 @@ class StoreMonitor:
             for cause in heartbeat.certificate_problems
         }
 
+    def has_audited_store(self) -> bool:
+        """Whether a store has reported the token of the last complete audit, which no restore can follow."""
+        tokens = self._context.machine.audited_tokens
+        return any(tokens.get(store) == item.contents_token for store, item in self._heartbeats.items())
+
     def get_contents_tokens(self) -> dict[str, int]:
         """Return the token of each store whose copies still count."""
         tokens = self._context.machine.audited_tokens | {
