@@ -151,3 +151,6 @@ Each has a test.
 | `readlink /proc/self/fd/3`, after opening a link | It records the link's target. Recording it at every `open` would end reuse whenever a link moves to an equal copy |
 | `samefile` | A fact for two consecutive `stat` calls on directories, or on files of equal size. Inode numbers themselves change with every copy |
 | The size of a file that the job appends to | Opaque after a `stat` of its path. Python calls `fstat` and `lseek` for every append, so those cannot count without ending reuse for every shared log |
+| An unobserved stage's hidden files, and a site's further files | The worker refuses any file that is not submitted, declared or unchecked, except logs and tools' own. Submitting hidden files was rejected, because `.env` holds passwords |
+| A password file among the pipeline's own | `submit` omits a small owner-only file, and a job that reads it is refused until it is unchecked. Omitting it silently would also exempt a helper module with that mode. Under a umask of 077, modes show nothing |
+| A helper that is edited while an open campaign is upgraded | Workers compute the earlier digest again. It needs no parser, because the stored version lists its imports |

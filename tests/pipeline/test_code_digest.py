@@ -29,7 +29,7 @@ CODE_FILES = [
 OTHER_FILES = ["digest_package/data/gains.txt", "bin/weights.py", "flats/g.fits"]
 OMITTED_FILES = {
     "dr1.toml": 'pipeline = {}\nexposures.path = "tables/exposures.csv"',
-    **dict.fromkeys(["tables/exposures.csv", "cluster.toml", "worker.log", ".env", ".git/HEAD"], ""),
+    **dict.fromkeys(["tables/exposures.csv", "cluster.toml", "worker.log", ".git/HEAD"], ""),
     **dict.fromkeys(["output/run/.skyledger-run", "output/run/report.json", "venv/pyvenv.cfg"], ""),
 }
 SPEC = PipelineSpec(
@@ -38,6 +38,7 @@ SPEC = PipelineSpec(
     StageSpec(("catalog",), command=("./bin/stack", "{pipeline}/flats/{band}.fits", "{pipeline}/flats")),
     files=("config",),
 )
+EARLIER_DIGEST = "7bfa927c019e2a8924118edb5a88e411f93615892c6aeeb77e12eed85a84f5dc"  # From commit 673fd7c.
 UNOBSERVED_RECORD = Record({UNOBSERVED_KEY: "observe = false"})
 
 
@@ -85,8 +86,6 @@ def test_argument_that_names_no_file_is_refused(directory):
 
 def test_version_of_an_earlier_release_is_compared_by_its_settings(directory):
     stored = replace(SPEC, code_digest="0", code_digest_version=4, files=("config", "bin/weights.py"))
-    verify_code(stored, directory)
-    assert OwnFiles(stored, directory).find_contradiction(UNOBSERVED_RECORD) is None
     assert is_same_pipeline(SPEC, directory, stored)
     for fields in ({"parameters": {"gain": 1}}, {"files": ("flats",)}):
         assert not is_same_pipeline(replace(SPEC, **fields), directory, stored)
@@ -189,10 +188,56 @@ def test_contradiction_names_both_digests(directory):
     assert f"digest {digest[:12]}, submitted {submitted_digest[:12]}" in problem
 
 
-def test_unobserved_job_is_contradicted_by_a_file_that_was_not_submitted(directory):
+@pytest.mark.parametrize("name", ["flats/old.fits", "override.cfg", "overrides/a.cfg"])
+def test_unobserved_job_is_contradicted_by_a_file_that_was_not_submitted(directory, name):
     image = replace(SPEC.image, observe=False, unchecked_inputs=("{pipeline}/flats/*.png",))
     own_files = OwnFiles(pin_pipeline(replace(SPEC, image=image), directory), directory)
-    write_files(directory, {"flats/qa.png": "", "notes.txt": ""})
+    write_files(directory, {"flats/qa.png": "", "slurm-7.out": "", "dr2.toml": OMITTED_FILES["dr1.toml"]})
     assert own_files.find_contradiction(UNOBSERVED_RECORD) is None
-    write_files(directory, {"flats/old.fits": ""})
-    assert "flats/old.fits was not submitted" in own_files.find_contradiction(UNOBSERVED_RECORD)
+    time.sleep(0.02)
+    write_files(directory, {name: ""})
+    assert f"{name} was not submitted" in own_files.find_contradiction(UNOBSERVED_RECORD)
+
+
+@pytest.mark.parametrize("name", [".settings", "flats/.settings", ".config/gain"])
+def test_unobserved_job_needs_its_hidden_files_declared(directory, name):
+    write_files(directory, {name: "1"})
+    problem = OwnFiles(pin_pipeline(SPEC, directory), directory).find_contradiction(UNOBSERVED_RECORD)
+    assert f"{name} is hidden" in problem
+    spec = pin_pipeline(replace(SPEC, files=("config", name.removesuffix("/gain"))), directory)
+    own_files = OwnFiles(spec, directory, verify_code(spec, directory))
+    assert own_files.find_contradiction(UNOBSERVED_RECORD) is None
+    write_files(directory, {name: "22"})
+    assert f"{name} was rewritten" in own_files.find_contradiction(UNOBSERVED_RECORD)
+    with pytest.raises(InputError, match="the installed code has digest"):
+        verify_code(spec, directory)
+
+
+@requires_tracing
+@pytest.mark.parametrize(("name", "is_refused"), [("password", True), (".env", False)])
+def test_password_file_of_the_pipeline_has_no_plain_digest(tmp_path, monkeypatch, name, is_refused):
+    monkeypatch.setattr(submission, "read_umask", lambda: 0o022)
+    (path := (site := Site(tmp_path)).pipeline_directory / name).touch(0o600)
+    path.write_text("hunter2")
+    record, digest = site.run_job(f"cat {path}").record, hashlib.sha256(b"hunter2").hexdigest()
+    stage = StageSpec(("image",), command=("sh", "{pipeline}/stage.sh"))
+    spec = pin_pipeline(PipelineSpec("1", stage, stage), site.pipeline_directory)
+    assert digest not in Record.decode(spec.submitted_files).facts.values()
+    problem = OwnFiles(spec, site.pipeline_directory).find_contradiction(record)
+    assert (
+        "unchecked_inputs" in problem
+        if is_refused
+        else problem is None and digest not in record.facts.values()
+    )
+
+
+@pytest.mark.parametrize("name", ["helper.py", "digest_package/gain.py", "flats/g.fits", "bin/stack"])
+def test_version_of_an_earlier_release_refuses_an_edited_file(directory, name):
+    write_files(directory, {"helper.py": "gain = 1"})
+    stored = replace(SPEC, code_digest=EARLIER_DIGEST, code_digest_version=4, imported_modules=("helper",))
+    own_files = OwnFiles(stored, directory, verify_code(stored, directory))
+    assert own_files.find_contradiction(UNOBSERVED_RECORD) is None
+    write_files(directory, {name: "gain = 22"})
+    assert f"{name} was rewritten" in own_files.find_contradiction(UNOBSERVED_RECORD)
+    with pytest.raises(InputError, match="`skyledger pipeline update` with a new version"):
+        verify_code(stored, directory)

@@ -78,8 +78,7 @@ def verify_pipeline(
     """Return the pipeline without `stages`, or raise `InputError`. `sys.path` should include `directory`."""
     for name, config in spec.stages.items():
         check_permission(name, config, allowed)
-    verify_code(spec, directory)
-    own_files = OwnFiles(spec, directory)
+    own_files = OwnFiles(spec, directory, verify_code(spec, directory))
     own_files.remove_stale_bytecode()
     return Pipeline(spec, {}, own_files)
 

@@ -15,10 +15,12 @@ from skyledger.pipeline.submission import (
     MAX_FILE_BYTES,
     OMITTED_ASPECT,
     OVER_LIMIT,
+    PRIVATE,
+    WorkerFiles,
     is_hidden,
 )
 from skyledger.software.digests import FileHasher
-from skyledger.software.evaluation import decode_listing, encode_module_entries, list_entries
+from skyledger.software.evaluation import decode_listing, encode_module_entries
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.markers import MARKER_CAUSE
 from skyledger.software.records import (
@@ -30,16 +32,26 @@ from skyledger.software.records import (
     normalize_own_name,
 )
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.system.file_versions import FileVersion, read_file_version
+from skyledger.system.file_versions import FileSnapshot, FileVersion, read_file_version
 
 MAX_CACHED_RESULT_COUNT = 1024
 _MISSING, _EXTRA = "is missing on this worker", "was not submitted"
+_HIDDEN = "is hidden, so unobserved jobs may have it only if the pipeline's `files` names it"
+_PRIVATE = (
+    "was not submitted, because only its owner could read it, as for a password; otherwise run `chmod g+r`"
+)
 
 
 class OwnFiles:
-    """It is thread-safe. A version from before cluster version 5 has no record, and matches any files."""
+    """It is thread-safe. A version from before cluster version 5 has no record, only `code_files`."""
 
-    def __init__(self, spec: PipelineSpec, directory: Path | None) -> None:
+    def __init__(
+        self, spec: PipelineSpec, directory: Path | None, code_files: FileSnapshot | None = None
+    ) -> None:
+        """`code_files` is the result of `verify_code`."""
+        self._spec = spec
+        self._code_files = code_files
+        self._worker_files: WorkerFiles | None = None
         self._version = spec.version
         self._directory = directory
         self._packages = {path.name: path for path in find_installed_packages(spec, directory)}
@@ -67,6 +79,8 @@ class OwnFiles:
 
     def find_contradiction(self, record: Record) -> str | None:
         """Blocks. Return a message. An unobserved attempt may have read any file, so all must match."""
+        if self._code_files and (path := self._code_files.find_changed_path()):
+            return f"the pipeline's file {format_name(path)} was rewritten, removed or hard-linked"
         if not self._has_record:
             return None
         with self._lock:
@@ -97,6 +111,8 @@ class OwnFiles:
             elif aspect == "content" and name in self._digests:
                 if value != self._digests[name]:
                     yield name, _describe_difference(value, self._digests[name])
+            elif aspect == "content" and self._omissions.get(name) == PRIVATE:
+                yield name, _PRIVATE
             elif aspect == "content" or (aspect == "type" and value in ("file", "executable")):
                 is_output = ("written", recorded_name) in record.facts
                 is_marker = record.facts.get(("opaque", recorded_name)) == MARKER_CAUSE
@@ -134,6 +150,8 @@ class OwnFiles:
             if reason == OVER_LIMIT and self._locate_file(name):
                 limits = f"{MAX_ENTRY_COUNT:,} files, or {MAX_FILE_BYTES >> 20} MiB without observe = false"
                 yield name, f"must match for unobserved jobs, but exceeds submit's limit of {limits}"
+            elif reason == PRIVATE and (path := self._locate_file(name)) and path.exists():
+                yield name, _PRIVATE
         hasher = None
         for name, digest in self._digests.items():
             if not (path := self._locate_file(name)):
@@ -154,12 +172,20 @@ class OwnFiles:
                 self._verified_versions[name] = file.version
             else:
                 yield name, _describe_difference(file.digest, digest)
-        for directory in self._entries.keys() - {PIPELINE_LABEL}:
-            if path := self._locate_file(directory):
-                with contextlib.suppress(OSError):  # The loop above has reported its files.
-                    for name, problem in self._compare_listing(directory, list_entries(str(path))):
-                        if not any(map(self._unchecked.find_pattern, (name, str(self._locate_file(name))))):
-                            yield name, problem
+        if not (self._worker_files and self._worker_files.is_current()):
+            self._worker_files = WorkerFiles(self._spec, self._directory)
+        for name in sorted(self._worker_files.names - self._digests.keys()):
+            is_unchecked = any(map(self._unchecked.find_pattern, (name, str(self._locate_file(name)))))
+            if not (is_unchecked or self._has_omitted_ancestor(name) or self._is_declared(name)):
+                yield name, _HIDDEN if is_hidden(name) else _EXTRA
+
+    def _is_declared(self, name: str) -> bool:
+        """Whether `code_digest` covers this hidden file. It omits those below a declared directory."""
+        lock_files = (stage.environment for stage in self._spec.stages.values() if stage.environment)
+        prefixes = (f"{Path(PIPELINE_LABEL, item)}/" for item in (*self._spec.list_files(), *lock_files))
+        return is_hidden(name) and any(
+            f"{name}/".startswith(prefix) and not is_hidden(name[len(prefix) - 1 :]) for prefix in prefixes
+        )
 
     def _format_problem(self, problems: Iterator[tuple[str, str]]) -> str | None:
         for name, problem in problems:
@@ -181,7 +207,10 @@ class OwnFiles:
         return label == PIPELINE_LABEL and relative_path.partition("/")[0] in self._packages
 
     def _is_omitted(self, name: str) -> bool:
-        return is_hidden(name) or any(str(item) in self._omissions for item in (name, *Path(name).parents))
+        return is_hidden(name) or self._has_omitted_ancestor(name)
+
+    def _has_omitted_ancestor(self, name: str) -> bool:
+        return any(str(item) in self._omissions for item in (name, *Path(name).parents))
 
 
 def _describe_difference(digest: str, submitted_digest: str) -> str:

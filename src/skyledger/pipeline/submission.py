@@ -8,50 +8,70 @@ import os
 import re
 import tempfile
 import tomllib
+from abc import ABC, abstractmethod
 from collections import deque
+from collections.abc import Collection, Iterator
 from itertools import islice
 from pathlib import Path
 
 from skyledger.pipeline.packages import find_installed_packages
 from skyledger.software.context import Context, build_roots
 from skyledger.software.digests import FileHasher
-from skyledger.software.evaluation import BYTECODE_DIRECTORY
-from skyledger.software.records import PIPELINE_LABEL, Facts, Record, is_own_name
+from skyledger.software.evaluation import BYTECODE_DIRECTORY, JOB_DIRECTORY_PREFIX, is_private_file
+from skyledger.software.records import PIPELINE_LABEL, Facts, Record, is_own_name, normalize_own_name
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.directories import RUNTIME_MARKER_NAME, get_cache_directory
+from skyledger.system.file_versions import FileVersion, read_file_version
+from skyledger.system.procfs import read_umask
 
 MAX_ENTRY_COUNT = 5_000  # The record is part of the plan, and of each worker's first poll reply.
 MAX_FILE_BYTES = 64 << 20
 MAX_TOTAL_BYTES = 1 << 30
 OMITTED_ASPECT = "omitted"
 OVER_LIMIT = "over the limit"
+PRIVATE = "private"  # A release would let its readers test guesses of a password against the digest.
 # A directory with one of these is a run's output, a registry's state or an environment.
 _MARKER_NAMES = (".skyledger-run", RUNTIME_MARKER_NAME, "pyvenv.cfg", "conda-meta")
 # Those of a node and of a release have common names, so the start of the file must match too.
 _MARKER_TEXTS = {"stamp": b"skyledger-stamp", "release.json": b"skyledger.release"}
 _MARKER_TEXT_BYTES = 256
+# The hidden files of version control, editors, file systems and skyledger.
+_TOOL_NAME = re.compile(
+    r"\.(git\w*|hg\w*|svn|idea|vscode|ipynb_checkpoints|\w+_cache|DS_Store|nfs\w+|.*\.sw[a-p]|[_#].*|skyledger.*)"
+    rf"|{BYTECODE_DIRECTORY}|{JOB_DIRECTORY_PREFIX}.*"
+)
 _LOG_SUFFIXES = (".log", ".out", ".err")
 _NODE_LOG_START = re.compile(rb'\Z|\{"time": "[^"]+", "level": "\w+", "node": ')  # See `JsonFormatter`.
 
 
-def record_submitted_files(spec: PipelineSpec, directory: Path) -> bytes:
-    """Blocks. Return `PipelineSpec.submitted_files`."""
+def record_submitted_files(spec: PipelineSpec, directory: Path, code_paths: Collection[Path]) -> bytes:
+    """Blocks. Return `PipelineSpec.submitted_files`. `code_paths` are those that `code_digest` covers."""
     if all(stage.is_builtin for stage in spec.stages.values()):
         return b""
-    roots = build_roots(directory, {}, find_installed_packages(spec, directory))
-    own_roots = {label: root for label, root in roots.items() if is_own_name(label)}
-    return Record(_DirectoryWalk(spec, own_roots).collect_facts()).encode()
+    return Record(_SubmissionWalk(spec, directory, code_paths).collect_facts()).encode()
+
+
+def list_visible_files(path: Path, ancestors: tuple[Path, ...] = ()) -> Iterator[Path]:
+    """Yield `path`, or a directory's files except hidden ones and bytecode, which vary by machine."""
+    if not path.is_dir():
+        yield path
+    elif (resolved := path.resolve()) not in ancestors:  # A cycle of links repeats files that are listed.
+        for child in path.glob("[!.]*"):
+            if child.is_file() or (child.is_dir() and child.name != "__pycache__"):
+                yield from list_visible_files(child, (*ancestors, resolved))
 
 
 def is_hidden(name: str) -> bool:
-    """Hidden files and bytecode vary by machine, and a digest could disclose a password in `.env`."""
+    """Hidden files and bytecode vary by machine."""
     return "/." in name or f"/{BYTECODE_DIRECTORY}/" in f"{name}/"
 
 
-class _DirectoryWalk:
+class _DirectoryWalk(ABC):
     """It is breadth-first, so that a large tree of data does not displace the code beside it."""
 
-    def __init__(self, spec: PipelineSpec, roots: dict[str, str]) -> None:
+    def __init__(self, spec: PipelineSpec, directory: Path | None) -> None:
+        all_roots = build_roots(directory, {}, find_installed_packages(spec, directory))
+        roots = {label: root for label, root in all_roots.items() if is_own_name(label)}
         stages = [stage for stage in spec.stages.values() if not stage.is_builtin]
         # Nothing else identifies the files of an unobserved stage, so only the operator can exempt one.
         unobserved_stages = [stage for stage in stages if not stage.is_observable]
@@ -60,11 +80,17 @@ class _DirectoryWalk:
             Context(roots, {}, unchecked=item.unchecked_inputs) for item in unobserved_stages or stages
         ]
         self._pending = deque((label, Path(root), frozenset[Path]()) for label, root in sorted(roots.items()))
-        self._hasher = FileHasher()
         self._facts: Facts = {}
         self._campaign_paths: set[Path] = set()
         self._scratch_directories = {get_cache_directory().resolve(), Path(tempfile.gettempdir()).resolve()}
-        self._entry_count = self._byte_count = 0
+        self._entry_count = 0
+
+    @abstractmethod
+    def _is_skipped(self, entry_name: str) -> bool: ...
+
+    @abstractmethod
+    def _add_file(self, name: str, path: Path, status: os.stat_result) -> str | None:
+        """Return why `path` is omitted."""
 
     def collect_facts(self) -> Facts:
         while self._pending:
@@ -87,14 +113,7 @@ class _DirectoryWalk:
             return "not part of the pipeline"
         if not path.is_file():
             return "not a regular file"
-        if name.endswith(_LOG_SUFFIXES) and (not self._is_exhaustive or _is_node_log(path)):
-            return "a log"
-        max_size = min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count)
-        if not self._is_exhaustive and status.st_size > max_size:
-            return OVER_LIMIT
-        self._byte_count += status.st_size
-        self._facts["content", name] = self._hasher.hash_file(str(path)).digest
-        return None
+        return self._add_file(name, path, status)
 
     def _add_directory(self, name: str, path: Path, ancestors: frozenset[Path]) -> str | None:
         if (real_path := path.resolve()) in ancestors:
@@ -103,7 +122,7 @@ class _DirectoryWalk:
             return "not part of the pipeline"
         remaining_count = MAX_ENTRY_COUNT - self._entry_count
         with os.scandir(path) as entries:
-            visible_names = (entry.name for entry in entries if not is_hidden(f"/{entry.name}"))
+            visible_names = (entry.name for entry in entries if not self._is_skipped(entry.name))
             entry_names = sorted(islice(visible_names, remaining_count + 1))
         if len(entry_names) > remaining_count:
             return OVER_LIMIT
@@ -124,6 +143,62 @@ class _DirectoryWalk:
                     if text in file.read(_MARKER_TEXT_BYTES):
                         return True
         return any(os.path.lexists(path / name) for name in names)
+
+
+class _SubmissionWalk(_DirectoryWalk):
+    def __init__(self, spec: PipelineSpec, directory: Path, code_paths: Collection[Path]) -> None:
+        super().__init__(spec, directory)
+        self._code_paths = code_paths
+        self._hasher = FileHasher()
+        self._byte_count = 0
+        self._are_all_files_private = read_umask() & 0o044 == 0o044
+
+    def _is_skipped(self, entry_name: str) -> bool:
+        return is_hidden(f"/{entry_name}")
+
+    def _add_file(self, name: str, path: Path, status: os.stat_result) -> str | None:
+        if name.endswith(_LOG_SUFFIXES) and (not self._is_exhaustive or _is_node_log(path)):
+            return "a log"
+        if is_private_file(status) and not (self._are_all_files_private or path in self._code_paths):
+            return PRIVATE
+        max_size = min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count)
+        if not self._is_exhaustive and status.st_size > max_size:
+            return OVER_LIMIT
+        self._byte_count += status.st_size
+        self._facts["content", name] = self._hasher.hash_file(str(path)).digest
+        return None
+
+
+class WorkerFiles(_DirectoryWalk):
+    """The files, hidden ones included, that an unobserved job could read among a worker's pipeline files."""
+
+    def __init__(self, spec: PipelineSpec, directory: Path | None) -> None:
+        """Blocks."""
+        super().__init__(spec, directory)
+        self._directory_versions: dict[Path, FileVersion | None] = {}
+        self.names = {
+            normalize_own_name(name)
+            for (aspect, name), value in self.collect_facts().items()
+            if aspect == "content" or value == OVER_LIMIT
+        }
+
+    def is_current(self) -> bool:
+        return all(read_file_version(path) == version for path, version in self._directory_versions.items())
+
+    def _is_skipped(self, entry_name: str) -> bool:
+        return bool(_TOOL_NAME.fullmatch(entry_name))
+
+    def _add_directory(self, name: str, path: Path, ancestors: frozenset[Path]) -> str | None:
+        version = read_file_version(path)
+        if (reason := super()._add_directory(name, path, ancestors)) in (None, OVER_LIMIT):
+            self._directory_versions[path] = version
+        return reason
+
+    def _add_file(self, name: str, path: Path, status: os.stat_result) -> str | None:
+        if name.endswith(_LOG_SUFFIXES):  # A batch system writes one for each pilot.
+            return "a log"
+        self._facts["content", name] = ""
+        return None
 
 
 def _list_campaign_paths(path: Path) -> list[Path]:

@@ -7,7 +7,7 @@ Whatever else a job reads is in its record, which `own_files` compares with `sub
 import hashlib
 import importlib.util
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 
@@ -15,10 +15,12 @@ import msgspec
 from msgspec.structs import replace
 
 from skyledger.config.command import PIPELINE_PREFIX, list_placeholders, qualify_program
-from skyledger.pipeline.submission import record_submitted_files
+from skyledger.pipeline.earlier_files import find_imported_file, list_command_names
+from skyledger.pipeline.submission import is_hidden, list_visible_files, record_submitted_files
 from skyledger.software.records import Record
 from skyledger.specs.pipeline import CONTAINER_DIGEST, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
+from skyledger.system.file_versions import FileSnapshot
 
 CODE_DIGEST_VERSION = 5
 _PLAIN_PATH = re.compile(r"[\w./+-]+")  # Any other argument may be a list, a pattern or a shell command.
@@ -39,18 +41,44 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
     return replace(
         spec.replace_stages(stages),
         code_digest_version=CODE_DIGEST_VERSION,
-        code_digest=_hash_files(find_code_files(spec, directory)),
-        submitted_files=record_submitted_files(spec, directory),
+        code_digest=_hash_files(code_files := find_code_files(spec, directory)),
+        submitted_files=record_submitted_files(spec, directory, set(code_files.values())),
     )
 
 
-def verify_code(spec: PipelineSpec, directory: Path | None) -> None:
-    """Blocks. Raise `InputError` unless the files match `code_digest`. Before version 5 it is a label."""
-    if spec.has_records and (digest := _hash_files(find_code_files(spec, directory))) != spec.code_digest:
+def verify_code(spec: PipelineSpec, directory: Path | None) -> FileSnapshot:
+    """Blocks. Raise `InputError` unless the files match `code_digest`.
+
+    Return the versions of those that `submitted_files` omits, since no record is compared with them.
+    """
+    # The synthetic pipeline's code changes with each build.
+    has_synthetic_stage = any(stage.is_synthetic for stage in spec.stages.values())
+    if not spec.has_records and (has_synthetic_stage or not spec.code_digest):
+        return FileSnapshot(())
+    files = find_code_files(spec, directory) if spec.has_records else _find_earlier_files(spec, directory)
+    snapshot = FileSnapshot(
+        str(path) for name, path in files.items() if is_hidden(f"/{name}") or not spec.has_records
+    )
+    if (digest := _hash_files(files)) != spec.code_digest:
+        remedy = "; restore its files, or run `skyledger pipeline update` with a new version"
         raise InputError(
             f"the installed code has digest {digest[:12]}, but pipeline version "
-            f"{spec.version!r} has code_digest {spec.code_digest[:12]}"
+            f"{spec.version!r} has code_digest {spec.code_digest[:12]}{'' if spec.has_records else remedy}"
         )
+    return snapshot
+
+
+def _find_earlier_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Path]:
+    """Return the files of a `code_digest` before version 5, whose spec lists what its code imports."""
+    importlib.invalidate_caches()
+    files = {f"import {name}": find_imported_file(name, directory) for name in spec.imported_modules}
+    names = spec.list_files()
+    for key, stage in spec.stages.items():
+        if not stage.command:
+            files |= _find_package_files(key, stage.module_name, directory)
+        elif directory:
+            names += list_command_names(spec, key, directory)
+    return files | _find_declared_files(names, directory)
 
 
 def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
@@ -126,7 +154,7 @@ def _find_entry_files(key: str, stage: StageSpec, directory: Path | None) -> dic
 
 
 def _find_declared_files(names: Iterable[str], directory: Path | None) -> dict[str, Path]:
-    paths = (path for name in names for path in _list_files(_locate_file(name, directory)))
+    paths = (path for name in names for path in list_visible_files(_locate_file(name, directory)))
     return {str(path.relative_to(directory or "")): path for path in paths}
 
 
@@ -134,16 +162,6 @@ def _locate_file(name: str, directory: Path | None) -> Path:
     if directory is None:
         raise InputError(f"the pipeline's file {name!r} requires the worker option --pipeline-path")
     return directory / name
-
-
-def _list_files(path: Path, ancestors: tuple[Path, ...] = ()) -> Iterator[Path]:
-    """Yield `path`, or a directory's files except hidden ones and bytecode, which vary by machine."""
-    if not path.is_dir():
-        yield path
-    elif (resolved := path.resolve()) not in ancestors:  # A cycle of links repeats files that are listed.
-        for child in path.glob("[!.]*"):
-            if child.is_file() or (child.is_dir() and child.name != "__pycache__"):
-                yield from _list_files(child, (*ancestors, resolved))
 
 
 def _find_package_files(key: str, module_name: str, directory: Path | None) -> dict[str, Path]:
@@ -174,7 +192,7 @@ def _list_sources(top_module: ModuleSpec | None, module_name: str) -> dict[str, 
     for root in map(Path, top_module.submodule_search_locations or ()):
         path = root.joinpath(*child_names)
         if path.is_dir() or any(path.parent.glob(f"{path.name}.*")):
-            files = _list_files(path if path.is_dir() else path.parent)
+            files = list_visible_files(path if path.is_dir() else path.parent)
             return {f"{top_name}/{file.relative_to(root)}": file for file in files if file.suffix == ".py"}
     return {}
 

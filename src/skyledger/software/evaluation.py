@@ -81,10 +81,15 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
 
 def encode_contents(digest: str, status: os.stat_result, path: str, context: Context) -> str:
     """A release exports the value, and the plain digest of a password file would let a reader guess it."""
-    may_be_secret = status.st_size <= MAX_SECRET_BYTES and not status.st_mode & (stat.S_IRGRP | stat.S_IROTH)
-    if may_be_secret and not is_own_name(context.label_path(path)):  # `submit` has no key.
+    # `submit` has no key for the own files that it records. `OwnFiles` refuses the private ones among them.
+    if is_private_file(status) and (not is_own_name(name := context.label_path(path)) or "/." in name):
         return hmac.digest(context.key, digest.encode(), "sha256").hex()
     return digest
+
+
+def is_private_file(status: os.stat_result) -> bool:
+    """Whether it may be a password file."""
+    return 0 < status.st_size <= MAX_SECRET_BYTES and not status.st_mode & (stat.S_IRGRP | stat.S_IROTH)
 
 
 def describe_error(error_number: int) -> str:
