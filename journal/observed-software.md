@@ -94,7 +94,8 @@ System calls cannot distinguish that from `[ -e bad_amplifier ]`, so every rule 
 | Any unread empty file only warns | Rejected: it publishes when one machine has a flag file and another does not |
 | Only an unread empty file that an accepted attempt saw appear | Chosen. That attempt is opaque, so reuse stays sound |
 
-What remains: a flag file that is created between two probes of one attempt, or of two jobs that share a process, gives a warning and no refusal.
+A flag file that was created between two probes of one attempt then only warned. The release is now refused unless some attempt missed the file three times before it appeared.
+What remains is a flag that a job tests in a loop. Refusing that too would refuse every pipeline that waits for either of two files, as the history checkers do.
 
 ## Wrong guesses
 

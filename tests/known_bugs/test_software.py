@@ -1,4 +1,4 @@
-"""What observing jobs reports although no software has changed."""
+"""What observing jobs misses, or reports although no software has changed."""
 
 import os
 import sqlite3
@@ -7,6 +7,7 @@ import pytest
 from tests.software.attempts import PAUSE, Site, list_conflicts, requires_tracing
 from tests.software.cases import IRRELEVANT_CHANGES
 from tests.software.test_facts import create_wal_database
+from tests.software.test_markers import run_polling_job
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug, requires_tracing]
 
@@ -27,3 +28,9 @@ def test_concurrent_reader_of_a_wal_database_is_no_conflict(tmp_path):
     second = site.run_job(source)
     connection.close()
     assert not second.discard_reasons and not list_conflicts(first.record, second.record)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its system calls are those of a job that waits")
+def test_flag_that_appears_while_a_job_tests_it_in_a_loop_is_a_conflict(tmp_path):
+    early, straddling, late = run_polling_job(Site(tmp_path), "flag", "", probe_count=16)
+    assert list_conflicts(early.record, straddling.record, late.record)

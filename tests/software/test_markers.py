@@ -13,9 +13,10 @@ from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from tests.software.attempts import PAUSE, list_conflicts, requires_tracing
 
 
-def run_polling_job(site, name, contents, suffix="true"):
+def run_polling_job(site, name, contents, suffix="true", probe_count=3):
     site.write_files({name: None})
-    source = f"[ -e $ROOT/{name} ] || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ] && {suffix}"
+    probes = " || ".join([f"[ -e $ROOT/{name} ]"] * probe_count)
+    source = f"{probes} || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ] && {suffix}"
     early = site.run_job(source, job_number=2)
     polling = site.run_job(source, lambda _: site.write_files({name: contents}))
     return early, polling, site.run_job(source)
@@ -29,6 +30,13 @@ def test_marker_keeps_the_attempt_and_the_release_but_prevents_reuse(site):
         assert list_conflicts(*records) == []
     assert site.list_stale_names(early) == site.list_stale_names(polling) == [f"{site.root}/ready"]
     assert list_conflicts(early.record, late.record) == [f"{site.root}/ready"]
+
+
+@requires_tracing
+def test_flag_that_appears_between_two_tests_is_a_conflict(site):
+    early, straddling, late = run_polling_job(site, "flag", "", probe_count=1)
+    for records in ([straddling], [early, straddling, late]):
+        assert list_conflicts(*(item.record for item in records)) == [f"{site.root}/flag"]
 
 
 @requires_tracing

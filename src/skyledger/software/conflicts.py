@@ -71,7 +71,7 @@ class ConflictDetector(Generic[Source]):
             return
         self._digests.add(record.digest)
         if not self._own_files_only:
-            self._marker_names.update(list_marker_names(record.facts))
+            self._marker_names.update(name for aspect, name in record.facts if aspect == "polled")
             self._data_names.update(list_data_names(record.facts))
         for name, first_source in self._compare_record(record, source):
             if name not in self._conflicts and not self._filter.find_pattern(name):
@@ -88,6 +88,7 @@ class ConflictDetector(Generic[Source]):
                 elif first[0] != value:
                     yield name, first[1]
         if not self._own_files_only:
+            yield from ((name, source) for name in list_marker_names(record.facts))  # It saw two states.
             yield from self._compare_roles(record, source)
             yield from self._aliases.compare_record(record, source)
             yield from self._compare_variable_names(record, source)

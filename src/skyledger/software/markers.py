@@ -2,6 +2,7 @@
 
 It signals an event, such as the end of staging, and holds no program or data. Its attempt is kept, but
 never reused. An empty file that no attempt saw appear may be a setting, and is compared like any other.
+So may one that appeared between two tests: it conflicts, unless an attempt has a `polled` fact for it.
 """
 
 from collections.abc import Iterable, Mapping
@@ -10,6 +11,7 @@ from skyledger.software.evaluation import IDENTITY_PREFIX, NO_LINK, is_path_aspe
 from skyledger.software.records import ABSENT, FactKey, Facts
 
 MARKER_CAUSE = "the empty file appeared while the job polled for it"
+MIN_POLL_COUNT = 3  # Of failed `stat` calls before the file appears.
 _MARKER_VALUES = frozenset((("type", ABSENT), ("type", "file"), ("size", "0"), ("link", NO_LINK)))
 
 
