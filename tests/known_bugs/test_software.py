@@ -30,7 +30,9 @@ def test_concurrent_reader_of_a_wal_database_is_no_conflict(tmp_path):
     assert not second.discard_reasons and not list_conflicts(first.record, second.record)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its system calls are those of a job that waits")
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="its system calls are those of a job that waits"
+)
 def test_flag_that_appears_while_a_job_tests_it_in_a_loop_is_a_conflict(tmp_path):
     early, straddling, late = run_polling_job(Site(tmp_path), "flag", "", probe_count=16)
     assert list_conflicts(early.record, straddling.record, late.record)
