@@ -241,6 +241,7 @@ class SourceInputs(NamedTuple):
 
     table: InputTable
     job_rows: Sequence[IntArray] | None  # None for a survey stage, whose only row every job reads.
+    shared_digest: bytes = b""  # The input digest of that row.
 
     def get_rows(self, index: int) -> IntArray:
         return np.zeros(1, np.int64) if self.job_rows is None else self.job_rows[index]

@@ -39,7 +39,7 @@ from skyledger.worker.results import ResultConverter, Results
 from skyledger.worker.shared_inputs import SharedInputs
 from skyledger.worker.slots import MAX_CALL_JOBS, SlotPool
 from skyledger.worker.staging import FetchError, InputStager
-from skyledger.worker.versions import VersionTracker
+from skyledger.worker.versions import VersionTracker, select_stages
 
 logger = logging.getLogger(__name__)
 
@@ -126,6 +126,7 @@ class CampaignRunner:
             problem=request.problem or delivery_problem or self._versions.problem,
             backlog=self._outbox.find_backlog(),
             file_check=self._file_checker.state,
+            stages=select_stages(self._versions.spec, self._context.stage_names),
         )
 
     def apply_reply(self, reply: PollReply) -> None:
@@ -263,7 +264,9 @@ class CampaignRunner:
             batch, sources, exclusions = await self._preparer.prepare_batch(lease)
             if (reason := lease.grant.exclusion_reason) is not None:
                 self._exclude_jobs(lease, batch, lease.take_waiting_jobs(len(batch)), lambda _: reason)
-            elif not sources:
+                return
+            await self._versions.wait_for_stage(lease.stage.name)
+            if not sources:
                 enqueue_ready_jobs(len(batch))
             else:
                 await self._stager.stage_lease(

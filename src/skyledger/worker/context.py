@@ -39,6 +39,7 @@ class WorkerContext:
     allows_in_worker: bool  # False if this process may have credentials for the site's storage.
     shared_runner: AttemptRunner | None  # Runs the jobs of all workers, if the process has several.
     get_cluster_id: Callable[[], str | None]
+    stage_names: tuple[str, ...] = ()  # From `--stages`. Empty means all.
 
     @property
     def variable_key(self) -> bytes:

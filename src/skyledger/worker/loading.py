@@ -5,7 +5,7 @@ import logging
 import os
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -28,7 +28,7 @@ class CampaignLoader:
         self._started_at_ns = time.time_ns()
         self._lock = asyncio.Lock()
         self._plans: dict[FileRef, tuple[Plan, PlanExpander]] = {}  # Only the latest campaign's.
-        self._pipeline: Pipeline | None = None
+        self._pipeline: ObservedPipeline | None = None
         # `os.environ` and `sys.path` before this process imported a stage with `in_worker`, if it has.
         self._original_settings: tuple[dict[str, str], list[str]] | None = None
 
@@ -49,20 +49,37 @@ class CampaignLoader:
         variable_key: bytes,
         *,
         allows_in_worker: bool = False,
-    ) -> Pipeline:
+        stage_names: Collection[str] | None = None,
+    ) -> ObservedPipeline:
+        """The result has at least the stages `stage_names`, which defaults to all."""
+        names = [name for name in spec.stages if stage_names is None or name in stage_names]
         async with self._lock:
             if self._pipeline is None or self._pipeline.spec != spec:
                 self._restore_settings()
                 pipeline = await asyncio.to_thread(verify_pipeline, spec, allowed, directory)
-                pipeline = await load_stages(pipeline, spec.stages, directory)
+                pipeline = await load_stages(pipeline, names, directory)
                 self._pipeline = await asyncio.to_thread(
                     self._complete_pipeline, pipeline, directory, variable_key, allows_in_worker
                 )
-            return self._pipeline
+            loaded = self._pipeline
+        await self.add_stages(loaded, names, directory, variable_key)
+        return loaded
+
+    async def add_stages(
+        self, pipeline: ObservedPipeline, names: Collection[str], directory: Path | None, variable_key: bytes
+    ) -> None:
+        """Load those of `names` that `pipeline` lacks. Raises `InputError`."""
+        async with self._lock:
+            if missing_names := [name for name in names if name not in pipeline.stages]:
+                added = await load_stages(pipeline, missing_names, directory)
+                pipeline.observers.update(
+                    await asyncio.to_thread(build_observers, added, directory, variable_key)
+                )
+                pipeline.stages.update(added.stages)
 
     def _complete_pipeline(
         self, pipeline: Pipeline, directory: Path | None, variable_key: bytes, allows_in_worker: bool
-    ) -> Pipeline:
+    ) -> ObservedPipeline:
         observers = build_observers(pipeline, directory, variable_key)
         if allows_in_worker and not has_child_variables():
             pipeline = self._import_stages(pipeline)

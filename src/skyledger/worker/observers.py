@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import NamedTuple
@@ -94,7 +94,7 @@ class StageObserver:
 class ObservedPipeline(Pipeline):
     """A pipeline that a worker has loaded."""
 
-    observers: Mapping[str, StageObserver] = field(default_factory=dict)  # A synthetic stage has none.
+    observers: dict[str, StageObserver] = field(default_factory=dict)  # A synthetic stage has none.
 
 
 @dataclass(slots=True, eq=False)
@@ -107,7 +107,8 @@ def build_observers(
 ) -> dict[str, StageObserver]:
     """Blocks. Raises `InputError`."""
     observers = {}
-    for name, config in pipeline.spec.stages.items():
+    for name in pipeline.stages:
+        config = pipeline.spec.stages[name]
         if not config.is_builtin:
             observers[name] = observer = StageObserver(pipeline, name, directory, variable_key)
             if observer.unobserved_cause and not config.environment:

@@ -86,9 +86,8 @@ class LeasePreparer:
         manifest = next((item for item in lease.grant.inputs if item.block == block), None)
         located = await self._shared_inputs.fetch_source((block, outputs), manifest, locate_source)
         table = InputTable(None, None, None, located.columns, stage=stage)
-        return _Source(
-            SourceInputs(table, None), located, _hash_inputs(located.locations, np.arange(2), rows)
-        )
+        counts, digests = _hash_inputs(located.locations, np.arange(2), rows)
+        return _Source(SourceInputs(table, None, digests.tobytes()), located, (counts, digests))
 
     async def _locate_source(self, lease: LeaseState, stage: str, outputs: tuple[str, ...]) -> _Source:
         graph = await asyncio.to_thread(self._select_inputs, lease, stage)

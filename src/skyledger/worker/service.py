@@ -58,10 +58,12 @@ async def run_worker(
     machine: str | None = None,
     started_at: float | None = None,
     shared_runner: AttemptRunner | None = None,
+    stage_names: tuple[str, ...] = (),
 ) -> None:
     """Run jobs until cancelled. Once `drain` is set, give back queued jobs, report running ones, and return.
 
     `pipeline_path` is the absolute path of a directory with pipeline code, and must be in `sys.path`.
+    If `stage_names` is not empty, the worker runs only those stages.
     `machine` defaults to `name`. `resources.time_limit_s` counts from `started_at`, which defaults to now.
     The worker drains shortly before that limit, and gives back the jobs that still run at the limit.
     """
@@ -91,6 +93,7 @@ async def run_worker(
         allows_in_worker=not cluster.sites[site].uses_s3,
         shared_runner=shared_runner,
         get_cluster_id=lambda: network.validator.hello.cluster_id,
+        stage_names=stage_names,
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:

@@ -8,7 +8,7 @@ import xxhash
 
 from skyledger.formats.columns import convert_to_arrow, get_value_buffers
 from skyledger.pipeline import PatchBatch, SurveyBatch
-from skyledger.pipeline.inputs import InputTable
+from skyledger.pipeline.inputs import InputTable, SourceInputs
 from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.synthetic.draws import Seeds, Stream, derive_seeds, draw_bits, draw_uniform
 from skyledger.plan.arrays import FloatArray, IntArray
@@ -34,7 +34,7 @@ def derive_job_seeds(batch: Batch) -> Seeds:
 
 
 def generate_outputs(batch: Batch, _job_seeds: Seeds, noise_seeds: Seeds) -> dict[str, Any]:
-    seeds = derive_seeds(noise_seeds, *_hash_inputs(batch))
+    seeds = derive_seeds(noise_seeds, *map(_hash_source, batch.inputs.sources))
     sizes: dict[str, int] = batch.parameters["output_bytes"]
     data, start = _draw_bytes(seeds, sum(sizes.values())), 0
     outputs: dict[str, Any] = {}
@@ -46,14 +46,11 @@ def generate_outputs(batch: Batch, _job_seeds: Seeds, noise_seeds: Seeds) -> dic
     return outputs
 
 
-def _hash_inputs(batch: Batch) -> list[Seeds]:
-    """Return a column for each source. An input that all jobs share is read once, and has one item."""
-    return [
-        np.array(
-            [_hash_rows(source.table, rows) for rows in source.job_rows or [source.get_rows(0)]], np.uint64
-        )
-        for source in batch.inputs.sources
-    ]
+def _hash_source(source: SourceInputs) -> Seeds:
+    """A shared input has one item. Reading it in every call would take longer than the jobs themselves."""
+    if source.job_rows is None:
+        return np.frombuffer(source.shared_digest, np.uint64, 1)
+    return np.array([_hash_rows(source.table, rows) for rows in source.job_rows], np.uint64)
 
 
 def _hash_rows(table: InputTable, rows: IntArray) -> int:

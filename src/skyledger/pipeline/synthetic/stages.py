@@ -1,7 +1,6 @@
 """The synthetic pipeline's batch functions, with their simulated sleeps, failures and stragglers."""
 
 import asyncio
-import math
 import secrets
 from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
@@ -20,7 +19,6 @@ from skyledger.system.clock import get_time
 
 STRAGGLER_FACTOR = 100
 MAX_INLINE_BYTES = 1 << 18  # About 1 ms of computation, for which a switch to a thread is not worthwhile.
-HASH_SPEEDUP = 8  # Hashing a byte is about this much faster than generating one.
 TIMER_RESOLUTION_S = 0.001  # uvloop truncates its clock and rounds its timers to this.
 FAILURE_MESSAGE = "synthetic failure, drawn with pipeline.synthetic.failure_rate"
 
@@ -57,8 +55,9 @@ def run_stage(batch: Batch) -> BatchResult:
 
 async def run_stage_with_sleep(batch: Batch) -> AsyncIterator[BatchResult]:
     parameters, job_seeds = batch.parameters, derive_job_seeds(batch)
-    byte_count = len(batch) * sum(parameters["output_bytes"].values()) + _estimate_input_bytes(batch)
-    is_small = byte_count <= MAX_INLINE_BYTES and not parameters["table_outputs"]
+    reads_inputs = any(source.job_rows for source in batch.inputs.sources)
+    byte_count = len(batch) * sum(parameters["output_bytes"].values())
+    is_small = byte_count <= MAX_INLINE_BYTES and not (reads_inputs or parameters["table_outputs"])
     async for result in _run_jobs_with_sleep(
         generate_outputs, batch, job_seeds, parameters["seconds"], is_small=is_small
     ):
@@ -95,14 +94,6 @@ async def _run_jobs_with_sleep(
         columns = {name: column[rows] for name, column in outputs.items()}
         yield BatchResult(columns, errors and errors[rows], order[rows])
         start = rows.stop
-
-
-def _estimate_input_bytes(batch: Batch) -> float:
-    """Return the number of output bytes that take as long to generate as the batch's inputs take to hash."""
-    if any(source.job_rows is not None for source in batch.inputs.sources):
-        return math.inf
-    columns = (column for source in batch.inputs.sources for column in source.table.columns.values())
-    return sum(int(column.sizes.sum()) for column in columns) / HASH_SPEEDUP
 
 
 def _draw_attempts(batch: Batch, job_seeds: Seeds) -> tuple[Seeds, BoolArray, BoolArray]:

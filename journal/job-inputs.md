@@ -1,0 +1,44 @@
+# Inputs by source stage
+
+## Problem
+
+A patch job read one stage, through a Python object for each job. A release has two other shapes. 416M detector jobs all read the
+survey's fit, and that one job reads 2.2M exposures.
+
+## Leases
+
+| Option | Verdict |
+| --- | --- |
+| List inputs by source stage in the lease | Not needed: a manifest names its block, and the plan gives the block's stage |
+| Keep one list of manifests | Chosen, with no change of format. The year's fit gets 7,187 of them |
+
+## An input that all jobs share
+
+| Option | Verdict |
+| --- | --- |
+| Stage it for each lease, like any other | Compared on paper. One fetch of 17.6 MB for each lease, and Python work for each job |
+| The worker's file cache | Compared on paper. It checks the file after each job, and may evict it between leases |
+| One spool for each worker, keyed by the manifest | Chosen. Such a lease skips staging, and a job's view of its inputs is created on access |
+
+The first synthetic stage hashed the shared value in each call. That suits a fit of 300 kB, but not the year's. It now takes the digest that the worker has verified.
+
+## A survey job
+
+With the year's plan, 2.2M inputs of 256 bytes, and stores replaced by memory, on one core of a busy machine:
+
+| Step | Seconds | Peak resident memory |
+| --- | --- | --- |
+| Before the lease | | 270 MB |
+| Expand, locate and digest | 2.2 | 749 MB |
+| Fetch, verify and spool | 6.1 | 860 MB, and the spool's 563 MB |
+| Read with `read_batches` | 0.6 | |
+| Read item by item | 8.0 | |
+
+Over half of the fetch is SHA-256 of single values. Locating compared every row with every manifest, so it now sorts the rows by block once.
+
+Reading from the stores while the job runs would hide the fetch. But a read could then fail inside user code, which today it cannot, so that was not built.
+
+## Loading stages
+
+Each function's import costs a child process, so only the first stage is loaded at the start. It still exposes a broken installation before any lease.
+Stages with `in_worker` load then too, because a worker imports user code only once.
