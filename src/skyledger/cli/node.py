@@ -212,6 +212,10 @@ def serve_worker(
     pipeline_path: Annotated[
         Path | None, typer.Option(exists=True, file_okay=False, help="A directory of pipeline modules.")
     ] = None,
+    stages: Annotated[
+        str,
+        typer.Option(help="Run only these stages, separated by commas. Default: all.", show_default=False),
+    ] = "",
     home_store: Annotated[
         str | None, typer.Option(help="Write packs to this store and its partners. Default: any store.")
     ] = None,
@@ -274,6 +278,7 @@ def serve_worker(
             pipeline_path=pipeline_path,
             home_store=home_store,
             shared_runner=runner,
+            stage_names=tuple(stages.replace(",", " ").split()),
         )
         await follow_running_cluster(cluster, network, work)
 

@@ -1,4 +1,4 @@
-"""One run of the demo, in which Northmoor is cut off, examined through its output directory."""
+"""One run of a two-stage campaign, in which Northmoor is cut off, examined through its output directory."""
 
 import itertools
 import re
@@ -24,8 +24,10 @@ PATCH_MANIFEST_PATTERN = "provenance/patches/**/*.parquet"
 
 @pytest.fixture(scope="module")
 def output_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("demo")
-    result = run_command("demo", "--output", directory)
+    directory = tmp_path_factory.mktemp("outage")
+    result = run_command(
+        "run", Path(__file__).with_name("two_stage_outage.toml"), "--dashboard", "--output", directory
+    )
     assert re.fullmatch(r"makespan_s=\d+\.\d+ accepted_jobs_per_s=\d+", result.stdout.splitlines()[-1])
     return directory
 
