@@ -25,8 +25,8 @@ EXIT_CODES = {"skyledger status --watch": 3}
 
 
 def list_code_blocks():
-    """Return each block's preceding prose, language and text. The last section needs real images."""
-    text = TUTORIAL[TUTORIAL.index("## Write a campaign") : TUTORIAL.index("## Correct a campaign")]
+    """Return each block's preceding prose, language and text. The examples test later sections."""
+    text = TUTORIAL[TUTORIAL.index("## Write a campaign") : TUTORIAL.index("## Run a data release")]
     return re.findall(r"(.*?)```(\w+)\n(.*?)```", text, re.DOTALL)
 
 
