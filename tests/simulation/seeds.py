@@ -174,7 +174,8 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
     await run_faults(cluster, injector, random)
     await cluster.finish_campaign()
     if cluster.settings.seed >= FIRST_GRAPH_SEED:
-        await cluster.verify_release()
+        if not cluster.settings.site_sets:  # `restrict_plan` gives a plan that only workers can expand.
+            await cluster.verify_release()
     elif (
         get_profile(cluster.settings.seed) is Profile.TRANSIENT and cluster.settings.seed >= FIRST_SHAPED_SEED
     ):
