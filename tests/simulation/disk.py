@@ -32,6 +32,7 @@ class _Inode:
     content: bytearray = field(default_factory=bytearray)
     unsynced_changes: list[_Change] = field(default_factory=list)
     synced_size: int = 0  # At the last fsync.
+    has_failed_write: bool = False
 
     def change_content(self, offset: int, data: bytes | None) -> None:
         end = None if data is None else offset + len(data)
@@ -129,12 +130,15 @@ class SimulatedFile:
         growth = self._disk.allocate_bytes(max(0, offset + len(data) - size))
         if prefix := data[: max(0, size + growth - offset)]:
             inode.change_content(offset, prefix)
-        if len(prefix) < len(data):
+        inode.has_failed_write = len(prefix) < len(data)
+        if inode.has_failed_write:
             raise _create_error(errno.ENOSPC, self._path)
 
     def truncate(self, size: int) -> None:
-        if size < (inode := self._get_inode()).synced_size:
+        # The next process syncs the part of a frame that a full disk took, and then truncates it.
+        if size < (inode := self._get_inode()).synced_size and not inode.has_failed_write:
             self._disk.observe_overwrite(self._path)
+        inode.has_failed_write = False
         inode.change_content(size, None)
 
     def get_size(self) -> int:
