@@ -83,6 +83,7 @@ class DamageBudget:
 class FaultInjector:
     def __init__(self, cluster: SimulatedCluster, random: Random) -> None:
         self._duration_scale = LONG_FAULT_SCALE if random.random() < LONG_FAULT_PROBABILITY else 1.0
+        self._duration_scale = cluster.settings.fault_duration_scale or self._duration_scale
         self._cluster = cluster
         self._fabric = cluster.fabric
         self._random = random

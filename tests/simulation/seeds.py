@@ -43,7 +43,7 @@ SITE_COUNTS = (3, 3, 3, 4, 5)
 # The last pair exposes any code that still takes a name for a dimension.
 STAGE_NAMES = (("image", "patch"), ("calibrate", "measure"), ("patch", "image"))
 FIRST_GRAPH_SEED = 2_000_000  # From this seed, the pipeline is a random or a named `Graph`.
-GRAPH_SITE_COUNTS = (3, 3, 3, 3, 3, 4, 4, 5)
+GRAPH_SITE_COUNTS = (3,) * 8 + (4, 4, 4, 5)
 NAMED_GRAPH_RATE = 0.3
 OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
@@ -130,7 +130,7 @@ def _draw_shape(settings: Settings) -> Settings:
 
 
 def _draw_graph_settings(settings: Settings) -> Settings:
-    """Use small sites, since the earlier seeds cover the layers that know no stages."""
+    """Use small sites and short faults, since the earlier seeds cover the layers that know no stages."""
     random = Random(f"graph-{settings.seed}")
     further_shares = random.choices((0, 0.2, 1), k=random.choice(GRAPH_SITE_COUNTS) - len(SITES))
     graph = random.choice(list(GRAPHS.values())) if random.random() < NAMED_GRAPH_RATE else draw_graph(random)
@@ -140,7 +140,8 @@ def _draw_graph_settings(settings: Settings) -> Settings:
         shares=(*settings.shares, *(share * max(settings.shares) for share in further_shares)),
         registry_count=3,
         store_count=min(settings.store_count, 3),
-        slot_count=2 * settings.slot_count,
+        slot_count=4 * settings.slot_count,
+        fault_duration_scale=random.choice((0.3, 0.3, 0.3, 0.6, 1.0)),
         has_finite_capacity=settings.has_finite_capacity and random.random() < 0.2,
     )
 

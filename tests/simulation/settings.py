@@ -112,6 +112,7 @@ class Settings:
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
     max_logged_row_bytes: int = MAX_LOGGED_ROW_BYTES  # Workers write larger rows to the spools.
     max_flat_files: int = MAX_FLAT_FILES  # A store keeps further files in subdirectories.
+    fault_duration_scale: float | None = None  # For random faults. None draws it.
     has_finite_capacity: bool = False  # Processes run the production transport, and all work takes time.
     has_small_constants: bool = True  # Otherwise only those that the invariants assume are replaced.
 
