@@ -16,7 +16,6 @@ from tests.simulation.settings import LYRA, NORTHMOOR
 
 pytestmark = pytest.mark.slow
 
-LACKS_REPEATS = pytest.mark.skip(reason="`submit` refuses a stage with repeats")
 SLOW_FIT = {"job_seconds": 0.1, "stage_seconds": {"fit": 3.0}}
 
 
@@ -72,7 +71,7 @@ def test_job_waits_for_its_own_inputs_and_not_for_the_phase() -> None:
 
 @pytest.mark.parametrize(
     "graph",
-    [CHAIN, RELEASE, TEMPLATES, pytest.param(REPEATS, marks=LACKS_REPEATS)],
+    [CHAIN, RELEASE, TEMPLATES, REPEATS],
     ids=["chain", "release", "templates", "repeats"],
 )
 def test_job_without_a_remaining_input_is_excluded(graph) -> None:
@@ -101,13 +100,11 @@ def test_readers_wait_for_the_approval_of_an_accepted_result() -> None:
     run_graph(APPROVAL, 3, delay_approval)
 
 
-@LACKS_REPEATS
 def test_repeated_stage_runs_no_job_without_a_fault() -> None:
     cluster = run_graph(REPEATS, policy=Policy(keep_intermediates=False))
     assert cluster.pipeline.count_starts("pixels") == 0
 
 
-@LACKS_REPEATS
 def test_repeated_stage_runs_the_jobs_of_a_lost_site_again() -> None:
     async def destroy_site(cluster: SimulatedCluster) -> None:
         await wait_for_stage_start(cluster, "fit")

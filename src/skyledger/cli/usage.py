@@ -1,5 +1,6 @@
 """`skyledger campaign usage`."""
 
+from rich.console import Console
 from rich.filesize import decimal as format_bytes
 
 from skyledger.cli.common import (
@@ -12,11 +13,12 @@ from skyledger.cli.common import (
     run_as_operator,
     warn_if_stale,
 )
-from skyledger.cli.status import console, create_table
+from skyledger.cli.status import create_table
 from skyledger.client.operator import OperatorClient
 from skyledger.client.usage import Percentiles, Usage, summarize_campaign_usage
 from skyledger.protocol.operator import CampaignRecords
 
+MAX_TABLE_WIDTH = 200  # In a narrower console, rich would truncate the figures.
 _HEADINGS = ("jobs", "core-hours", "seconds p50/p99/max", "MiB p50/p99/max", "failures", "output")
 
 
@@ -42,11 +44,12 @@ def show_usage(
         table.add_row(name, *_format_cells(stage.total))
         for site_name, usage in stage.sites.items():
             table.add_row(f"  {site_name}", *_format_cells(usage))
-    console.print(table)
+    Console(highlight=False, markup=False, width=MAX_TABLE_WIDTH).print(table)
     for name, stage in stages.items():
         counts = {
             "excluded": stage.excluded_job_count,
-            "reused or adopted": stage.reused_job_count,
+            "reused": stage.reused_job_count,
+            "adopted": stage.adopted_job_count,
             "unmeasured": stage.unmeasured_job_count,
         }
         if omissions := [f"{count:,} {label}" for label, count in counts.items() if count]:

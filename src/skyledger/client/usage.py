@@ -32,7 +32,8 @@ class StageUsage(msgspec.Struct):
     total: Usage
     sites: dict[str, Usage]
     excluded_job_count: int
-    reused_job_count: int  # Adopted jobs of a repeating stage count too.
+    reused_job_count: int
+    adopted_job_count: int
     unmeasured_job_count: int  # In blocks that were sealed before cluster version 5.
 
 
@@ -58,6 +59,7 @@ def summarize_campaign_usage(records: CampaignRecords) -> dict[str, StageUsage]:
             sites={site: _sum_usage(by_site[site]) for site in sorted(by_site)},
             excluded_job_count=sum(seal.excluded_job_count for seal in seals),
             reused_job_count=sum(seal.reused_job_count for seal in seals),
+            adopted_job_count=sum(seal.adopted_job_count for seal in seals),
             unmeasured_job_count=unmeasured_count,
         )
     return summaries

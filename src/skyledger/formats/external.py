@@ -77,6 +77,12 @@ def compute_file_key(paths: Iterable[str]) -> bytes:
     return hashlib.sha256(text.encode()).digest()[: KEY_DTYPE.itemsize]
 
 
+def list_external_columns(columns: Sequence[str]) -> list[str]:
+    fields = "path", "key", *_COMPARED_FIELDS
+    names = {f"external_{name}_{field}" for name in _list_names(columns) for field in fields}
+    return list(filter(names.__contains__, columns))
+
+
 def list_search_columns(columns: Iterable[str], key: str) -> list[str]:
     """Return those of `columns` that can contain `key`, which is an absolute path or a hexadecimal digest."""
     return [f"external_{name}_{'path' if key.startswith('/') else 'sha256'}" for name in _list_names(columns)]

@@ -14,12 +14,18 @@ from skyledger.formats.columns import (
     decode_strings,
     encode_strings,
 )
+from skyledger.formats.external import list_external_columns
 from skyledger.formats.merge import NO_PACK, MergedRows
 from skyledger.plan.arrays import IntArray, sort_unique
 from skyledger.protocol.files import FileRef, VersionCount
 from skyledger.protocol.work import Completion, PackCopy
 
 REUSED_FROM = "reused_from"
+# With those of external inputs, these columns describe the attempt that gave a result.
+_ATTEMPT_COLUMNS = (
+    *("site", "epoch", "worker", "attempt", "finished_at", "pipeline_version", "environment_digest"),
+    *("duration_s", "peak_memory_mib"),
+)
 
 
 class SourceRows(NamedTuple):
@@ -47,7 +53,10 @@ def insert_reused_rows(
         jobs = np.array(BitMap.deserialize(completion.jobs).to_array())
         if winner_count := int((is_winner := merged.source_index[jobs] == index).sum()):
             source_jobs = np.frombuffer(reused.source_jobs, "<u4")[is_winner]
-            parts.append(_take_rows(sources[reused.manifest], source_jobs, reused.copies, packs))
+            if (source := sources[reused.manifest]).campaign == completion.campaign:
+                parts.append(_take_adopted_rows(table, source, source_jobs))
+            else:
+                parts.append(_take_rows(source, source_jobs, reused.copies, packs))
             rows[jobs[is_winner]] = np.arange(row_count, row_count + winner_count)
             row_count += winner_count
     if len(parts) > 1:
@@ -73,6 +82,16 @@ def count_versions(table: pa.Table) -> tuple[VersionCount, ...]:
     pairs, codes = factorize_versions(table)
     job_counts = np.bincount(codes).tolist()
     return tuple(VersionCount(*pairs[code], count) for code, count in enumerate(job_counts) if count)
+
+
+def _take_adopted_rows(table: pa.Table, source: SourceRows, jobs: IntArray) -> pa.Table:
+    """An adopted job has its own packs in `table`, and the attempt of the first instance's job."""
+    own, first = (item.take(convert_to_arrow(jobs)) for item in (table, source.table))
+    columns = dict(zip(own.column_names, own.columns, strict=True))
+    columns |= {name: first[name] for name in (*_ATTEMPT_COLUMNS, *list_external_columns(first.column_names))}
+    campaigns, codes = decode_origins(first)
+    columns[REUSED_FROM] = encode_strings(codes, [*campaigns, source.campaign])
+    return pa.table(columns)
 
 
 def _take_rows(

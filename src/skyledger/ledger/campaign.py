@@ -60,6 +60,7 @@ class Campaign:
             for stage in spec.graph.stages
             if stage.dimension is Dimension.SURVEY
         )
+        self.repeating_stages = [stage for stage in spec.graph.stages if stage.repeats]
         self.header = CampaignHeader()
         self.records: dict[int, BlockRecord] = {}
         self.history: list[OwnershipEvent] = []
@@ -81,6 +82,8 @@ class Campaign:
         self.exclusions: dict[int, list[tuple[BitMap, str]]] = {}  # By block: disjoint jobs, and the reason.
         self.totals: defaultdict[str, SiteTotals] = defaultdict(SiteTotals)
         self.unaccepted_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By owner.
+        self.owned_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # Accepted or not.
+        self.blocks_without_repeated_packs = BitMap()  # See `BlockRecord.drops_repeated_packs`.
         self.moved_job_counts: Counter[MoveReason] = Counter()
         self.accepted_blocks = BitMap()
         self.held_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)  # By site in `BlockRecord.holders`.
@@ -94,7 +97,6 @@ class Campaign:
         self._action_sequences: list[int] = []
         self._unreadable_blocks: dict[str, BitMap] = {}
         self._excluded_blocks = BitMap()  # The blocks whose jobs are all in `exclusions`.
-        self._owned_blocks: defaultdict[str, BitMap] = defaultdict(BitMap)
 
     @property
     def closed_state(self) -> CampaignState | None:
@@ -156,8 +158,8 @@ class Campaign:
     def list_shards(self, site: str, phase: Phase | None = None) -> list[int]:
         """Return the site's region in `phase`, or that of the catalog's stage if the phase has no groups."""
         if phase and phase.groups:
-            return phase.list_shards(self._owned_blocks[site])
-        return list(self._owned_blocks[site] & BitMap(range(self.graph.shard_count)))
+            return phase.list_shards(self.owned_blocks[site])
+        return list(self.owned_blocks[site] & BitMap(range(self.graph.shard_count)))
 
     def get_phase(self, block: int) -> Phase:
         return self.phases[self.graph.get_phase(block)]
@@ -204,7 +206,7 @@ class Campaign:
         if (previous := self.records.get(record.block)) is not None:
             self._add_to_totals(previous, -1)
             self.unaccepted_blocks[previous.owner].discard(record.block)
-            self._owned_blocks[previous.owner].discard(record.block)
+            self.owned_blocks[previous.owner].discard(record.block)
             del self._block_sequences[record.block]
             self.accepted_blocks.discard(record.block)
             for site in previous.holders:
@@ -218,7 +220,9 @@ class Campaign:
             self.accepted_blocks.add(record.block)
         for site in record.holders:
             self.held_blocks[site].add(record.block)
-        self._owned_blocks[record.owner].add(record.block)
+        self.owned_blocks[record.owner].add(record.block)
+        if record.drops_repeated_packs:
+            self.blocks_without_repeated_packs.add(record.block)
         for key in record.seal.reused_blocks if record.seal else ():
             self.reusing_blocks[key].add(record.block)
         self.records[record.block] = record

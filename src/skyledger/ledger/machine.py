@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from skyledger.ledger import actions, rules, succession
+from skyledger.ledger import actions, repeats, rules, succession
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.history import LedgerHistory
 from skyledger.ledger.state import Ledger
@@ -16,6 +16,7 @@ from skyledger.protocol.ledger import (
     Checkpoint,
     CreateCampaign,
     Decision,
+    DropRepeatedPacks,
     FixCatalogSchema,
     LedgerDelta,
     Proposal,
@@ -113,6 +114,8 @@ class LedgerMachine:
                 self._get_campaign(name).fix_catalog_schema(schema, self.ledger.sequence)
             case AddHolder():
                 self._add_holder(proposal.site, command)
+            case DropRepeatedPacks():
+                self._drop_repeated_packs(proposal.site, command)
             case Reassign():
                 self._reassign_blocks(proposal, command)
             case Rejoin():
@@ -194,6 +197,12 @@ class LedgerMachine:
         for block in command.blocks:
             if (held := campaign.records.get(block)) and held.seal and site not in held.holders:
                 campaign.put_record(replace(held, holders=(*held.holders, site)), self.ledger.sequence)
+
+    def _drop_repeated_packs(self, site: str, command: DropRepeatedPacks) -> None:
+        campaign = self._get_campaign(command.campaign)
+        for record in filter(None, map(campaign.records.get, command.blocks)):
+            if record.seal and record.owner == site and repeats.keeps_repeated_packs(campaign, record.block):
+                campaign.put_record(replace(record, drops_repeated_packs=True), self.ledger.sequence)
 
     def _reassign_blocks(self, proposal: Proposal, command: Reassign) -> None:
         campaign, previous_owner = self._get_campaign(command.campaign), command.previous_owner

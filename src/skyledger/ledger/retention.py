@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pyroaring import BitMap
 
 from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.repeats import get_first_block, keeps_repeated_packs
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import CampaignRetention, RetainedFiles, Retention, RetentionUpdate
@@ -32,8 +33,11 @@ def build_retention_update(ledger: Ledger, base_sequence: int) -> RetentionUpdat
 def _list_changed_retentions(ledger: Ledger, campaign: Campaign, base_sequence: int) -> Iterator[Retention]:
     changed = campaign.list_changed_records(base_sequence)
     blocks = {record.block for record in changed if record.seal or record.epoch > 1}
-    # Accepting a reader can release its inputs.
-    for block in sorted(blocks.union(*(campaign.graph.inputs[block] for block in blocks))):
+    # Accepting a block can release its inputs, and the block that it repeats.
+    sources = set[int]().union(*(campaign.graph.inputs[block] for block in blocks))
+    if campaign.repeating_stages:
+        sources.update(filter(None, (get_first_block(campaign, block) for block in blocks)))
+    for block in sorted(blocks | sources):
         retention = describe_retention(ledger, campaign, block)
         if block in blocks or retention.drops_intermediates:
             yield retention
@@ -45,6 +49,7 @@ def describe_retention(ledger: Ledger, campaign: Campaign, block: int) -> Retent
         not campaign.spec.policy.keep_intermediates
         and record.seal is not None
         and not campaign.list_unaccepted_readers(block)
+        and not keeps_repeated_packs(campaign, block)
     )
     retained_files = _list_retained_files(campaign, block)
     if campaign.is_pruned:  # Until then, its own manifest names every pack that a successor can reuse.

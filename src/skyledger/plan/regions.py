@@ -60,7 +60,10 @@ def order_blocks_by_affinity(
     positions = {block: graph.get_shards(block) for block in blocks}
     shards = order_by_affinity(graph, sorted(set().union(*positions.values())), near, far)
     ranks = {shard: rank for rank, shard in enumerate(shards)}
-    return sorted(positions, key=lambda block: max(map(ranks.__getitem__, positions[block]), default=0))
+    keys = {
+        block: (max(map(ranks.__getitem__, item), default=0), len(item)) for block, item in positions.items()
+    }
+    return sorted(keys, key=keys.__getitem__)
 
 
 def list_compact_orders(graph: BlockGraph, shards: Sequence[int]) -> list[NDArray[np.intp]]:

@@ -67,7 +67,7 @@ class DroppedRows(Message, frozen=True):
 
 
 class VersionCount(Message, frozen=True):
-    reused_from: str | None  # The campaign that ran the jobs, unless it is the block's own.
+    reused_from: str | None  # The campaign that ran the jobs, unless they ran for this very block.
     version: str
     job_count: int
 
@@ -126,7 +126,15 @@ class Seal(Message, frozen=True):
 
     @property
     def reused_job_count(self) -> int:
-        return sum(item.job_count for item in self.version_counts if item.reused_from)
+        own_values = None, self.manifest.campaign
+        return sum(item.job_count for item in self.version_counts if item.reused_from not in own_values)
+
+    @property
+    def adopted_job_count(self) -> int:
+        """The jobs of a stage with `repeats` that have the first instance's results."""
+        return sum(
+            item.job_count for item in self.version_counts if item.reused_from == self.manifest.campaign
+        )
 
 
 def hash_manifests(manifests: Iterable[FileRef]) -> bytes:

@@ -5,7 +5,9 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.files import ExternalFile, FileRef, Message, Seal
 from skyledger.protocol.software import DigestKey, SoftwareUse
 from skyledger.protocol.work import Completion
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import RerunRule
+from skyledger.specs.stages import Stage
 
 
 class MatchSource(Message, frozen=True):
@@ -43,6 +45,27 @@ class SourceBlock(Message, frozen=True):
     is_held: bool  # The answering site has stored the block's other files.
 
 
+class AdoptionRequest(Message, frozen=True):
+    """For a block of a stage with `repeats`."""
+
+    first_manifest: FileRef
+    block: int
+    epoch: int
+    stage: Stage
+    pipeline: PipelineSpec
+    inputs_digest: bytes
+    jobs: bytes  # A serialized `BitMap` of those that are neither done nor excluded.
+    # Each `reused_from` and `pipeline_version` to adopt. Without any, the block only inherits the exclusions.
+    versions: list[tuple[str | None, str]]
+    skips_unreachable: bool
+
+
+class AdoptionReply(Message, frozen=True):
+    completions: list[Completion]
+    remaining_jobs: bytes  # A serialized `BitMap` of the jobs for a further request.
+
+
+ADOPT_BLOCK = Method("reuse.adopt_block", AdoptionRequest, AdoptionReply, (Role.REGISTRY,))
 MATCH_BLOCK = Method("reuse.match_block", MatchRequest, list[Completion], (Role.REGISTRY,))
 # Each use has `reused_from`, and a serialized `BitMap` of the jobs that depend on it. Nearest first.
 LIST_SOURCE_USES = Method(

@@ -209,7 +209,7 @@ class Completion(Message, frozen=True, tag="completion"):
     catalog_schema_ids: tuple[int, ...] = ()  # The distinct ids of its leaves, if the catalog is published.
     candidate_schema: CatalogSchema | None = None  # One leaf's schema, in case the block has none yet.
     excluded_jobs: Annotated[tuple[int, ...], AddedIn(2)] = ()  # Saves the registry from decoding `rows`.
-    reused: Annotated[ReusedRows | None, AddedIn(2)] = None  # If set, `rows` has no records.
+    reused: Annotated[ReusedRows | None, AddedIn(2)] = None  # Only an adoption also has records.
     spooled: Annotated[SpooledRows | None, AddedIn(3)] = None  # If set, `rows` is empty.
     # One item for each software record that the rows name. The records are already stored too.
     software: Annotated[tuple[SoftwareUse, ...], AddedIn(5)] = ()

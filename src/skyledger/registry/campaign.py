@@ -54,6 +54,8 @@ class SiteCampaign:
     def __init__(self, site: str, ledger: Campaign, state: SiteCampaignState) -> None:
         self.site = site
         self.awaits_inheritance = False  # Not replicated: set while the leader withholds a schema (R17.5).
+        # Not replicated: by block, the epoch whose adoption has ended while its reuse is still to come.
+        self.adopted_epochs: dict[int, int] = {}
         self.ledger = ledger
         self.state = state
         self.name = ledger.name
@@ -94,12 +96,25 @@ class SiteCampaign:
         has_epoch = epoch is None or epoch == self.ledger.records[block].epoch
         return has_epoch and self.get_block_state(block) in ASSIGNED_STATES
 
+    def has_reusable_stage(self, block: int) -> bool:
+        return self.get_stage_name(block) in self._reusable_stages
+
     def awaits_reuse(self, block: int) -> bool:
-        """Return whether a store must match an assigned block with the sources before its jobs may run."""
-        return self.get_stage_name(block) in self._reusable_stages and block not in self.state.matched_blocks
+        """Return whether a store must look for an assigned block's earlier results before its jobs run."""
+        stage = self.graph.get_stage(block)
+        return (
+            bool(stage.repeats or stage.name in self._reusable_stages)
+            and block not in self.state.matched_blocks
+        )
+
+    def awaits_adoption(self, block: int) -> bool:
+        """Adoption precedes the match with other campaigns, since it also brings exclusions."""
+        is_second = self.graph.get_stage(block).repeats and block not in self.state.matched_blocks
+        return bool(is_second) and self.adopted_epochs.get(block) != self.ledger.records[block].epoch
 
     def can_match(self, block: int) -> bool:
-        return self.awaits_reuse(block) and self.is_assigned(block) and self.get_inputs(block) is not None
+        is_due = self.awaits_reuse(block) and not self.awaits_adoption(block)
+        return is_due and self.is_assigned(block) and self.get_inputs(block) is not None
 
     def has_assigned_reader(self, block: int) -> bool:
         readers = itertools.chain(self.graph.readers[block], self.graph.barrier_readers[block])

@@ -11,14 +11,18 @@ from skyledger.plan.matching import PlanMatcher
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.reuse import (
+    ADOPT_BLOCK,
     LIST_RECORDED_FILES,
     LIST_SOURCE_USES,
     MATCH_BLOCK,
+    AdoptionReply,
+    AdoptionRequest,
     MatchRequest,
     RecordedFiles,
 )
 from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.work import Completion
+from skyledger.reuse.adoption import adopt_block
 from skyledger.reuse.block import BlockMatcher
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
@@ -40,9 +44,14 @@ class ReuseService:
         )
 
     def register_handlers(self, network: Network) -> None:
+        network.register_handler(ADOPT_BLOCK, self._adopt_block)
         network.register_handler(MATCH_BLOCK, self._match_block)
         network.register_handler(LIST_SOURCE_USES, self._list_source_uses)
         network.register_handler(LIST_RECORDED_FILES, self._list_recorded_files)
+
+    async def _adopt_block(self, _caller: Identity, request: AdoptionRequest) -> AdoptionReply:
+        async with self._slots:
+            return await adopt_block(self._stores, request)
 
     async def _match_block(self, _caller: Identity, request: MatchRequest) -> list[Completion]:
         async with self._slots:

@@ -12,7 +12,14 @@ from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, Network, ReplyT, 
 from skyledger.protocol.files import FileRef, Seal
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.release import BUILD_RELEASE, BuildRequest
-from skyledger.protocol.reuse import LIST_SOURCE_USES, MATCH_BLOCK, MatchRequest
+from skyledger.protocol.reuse import (
+    ADOPT_BLOCK,
+    LIST_SOURCE_USES,
+    MATCH_BLOCK,
+    AdoptionReply,
+    AdoptionRequest,
+    MatchRequest,
+)
 from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, SealRequest
 from skyledger.protocol.store import (
@@ -273,6 +280,11 @@ class StoreClient:
         """Have a store find the block's reusable results. One store expands all blocks of `shard`."""
         key = get_block_key(request.plan.campaign, shard)
         return await self._call_first_store(key, MATCH_BLOCK, request, BUILD_TIMEOUT_S, FIRST_BULK_LANE)
+
+    async def adopt_block(self, request: AdoptionRequest) -> AdoptionReply:
+        """Have a store that is near the first instance's packs copy them for a block that repeats it."""
+        key = get_file_key(request.first_manifest)
+        return await self._call_first_store(key, ADOPT_BLOCK, request, BUILD_TIMEOUT_S, FIRST_BULK_LANE)
 
     async def list_source_uses(self, request: MatchRequest, shard: int) -> list[tuple[SoftwareUse, bytes]]:
         """Have the store of `match_block` list the software of the results that it may reuse."""

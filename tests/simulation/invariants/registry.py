@@ -154,7 +154,11 @@ class RegistryChecker:
 
     def _read_reused_outcomes(self, view: CampaignFacts, completion: Completion) -> dict[int, Outcome]:
         file, source_jobs = completion.reused.manifest, np.frombuffer(completion.reused.source_jobs, "<u4")
-        check_rule("R17.2", file.campaign in view.list_sources(), "%s is not of a source", file)
+        if file.campaign == completion.campaign:
+            is_first = view.find_repeating_block(file.block) == completion.block
+            check_rule("repeats", is_first and file == view.get_manifest(file.block), "%s is adopted", file)
+        else:
+            check_rule("R17.2", file.campaign in view.list_sources(), "%s is not of a source", file)
         self.entry_counts["reused completion"] += 1
         self.entry_counts["copied pack"] += len(completion.reused.copies)
         names = [f"{name}_sha256" for name in _list_outputs(view.spec, completion.block)]

@@ -57,7 +57,7 @@ class ReuseChecker:
             return
         locations = manifest.read_locations(list(manifest.header.outputs))
         for job, row in enumerate(manifest.read_all_columns().to_pylist()):
-            if row["reused_from"] is None:
+            if row["reused_from"] in (None, name):  # `invariants.stages` checks the adopted rows.
                 continue
             is_excluded = row["outcome"] != "succeeded" or (block, job) in self._carried_exclusions[name]
             check_rule("R17.3", not is_excluded, "%s reused the excluded job %s", name, row)

@@ -133,6 +133,8 @@ class JobExplainer:
             )
         if self.dispatcher.is_paused:
             return "paused", f"{'the campaign' if campaign.ledger.is_paused else f'site {site}'} is paused"
+        if campaign.awaits_adoption(block):
+            return "waiting", "its block adopts the first instance's results once a reader needs them"
         if campaign.awaits_reuse(block):
             return "waiting", "a worker and a store have yet to find the reusable results of its block"
         detail = f"{scheduler.queue.count_jobs_before(block, job):,} job(s) come first"

@@ -12,6 +12,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import describe_waiting_jobs
 from skyledger.registry.failures import ExhaustedState
 from skyledger.registry.frontier import awaits_checkpoint
+from skyledger.registry.leader.adopting import has_due_adoption
 from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
@@ -226,6 +227,7 @@ class Reporter:
             or any(not lease.is_cancelled for lease in self._dispatcher.leases)
             or any(awaits_checkpoint(campaign, block) for block in campaign.progress)
             or campaign.list_stale_schema_blocks()
+            or has_due_adoption(campaign)
             or any(map(campaign.can_match, campaign.ledger.unaccepted_blocks[campaign.site]))
             or (missing_inputs := self._receiver.list_missing_inputs()) is None
             or not set(missing_inputs).issubset(self._replicator.lost_manifests)

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.codec import serialize_jobs
-from skyledger.protocol.control import SitePause
+from skyledger.protocol.control import ApproveStage, SitePause
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import CatalogSchema
@@ -19,6 +20,7 @@ from skyledger.protocol.software import ReuseQuery
 from skyledger.protocol.work import Completion, CompletionStatus
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHeld
+from skyledger.registry.leader.adopting import MAX_UNREACHABLE_S, Adopter
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.file_checks import FileCheckDispatcher
@@ -30,8 +32,6 @@ from skyledger.system.events import EventSource
 MATCHES_PER_STORE = 4
 MAX_MATCH_JOBS = 1 << 18  # The reply then fits one frame, even if each job has two packs of its own.
 MAX_RETRY_DELAY_S = 8.0
-# A store that restarts within this time, or within `fence_after_s` if that is less, costs no recomputation.
-MAX_UNREACHABLE_S = 60.0
 # Once one worker has loaded the pipeline, the others have this long to report different environments.
 MAX_LOADING_S = 30.0
 WORKER_REVIEW_INTERVAL_S = 0.1
@@ -45,7 +45,9 @@ class _Failure(NamedTuple):
 
 
 class Reuser:
-    def __init__(self, context: LeaderContext, dispatcher: Dispatcher) -> None:
+    def __init__(self, context: LeaderContext, dispatcher: Dispatcher, adopter: Adopter) -> None:
+        self._adopter = adopter
+        adopter.match_due.add_callback(self._add_candidates)
         self._context = context
         self._dispatcher = dispatcher
         self._file_checks = FileCheckDispatcher(dispatcher, context.term)
@@ -99,16 +101,23 @@ class Reuser:
     def _observe_entry(self, entry: Entry) -> None:
         if (campaign := self._campaign) is None or campaign.ledger.spec.reuse is None:
             return
+        graph = campaign.graph
         match entry:
-            case BlockSealed(seal) | Receipt(seal) if seal.manifest.campaign == campaign.name:
-                self._add_candidates(campaign.graph.readers[seal.manifest.block])
+            case BlockSealed(seal) if seal.manifest.campaign == campaign.name:
+                self._add_candidates(graph.readers[seal.manifest.block])
+            case Receipt(seal) if seal.manifest.campaign == campaign.name:
+                self._add_candidates(_iterate_readers(graph, [seal.manifest.block]))
             case LedgerDelta():
-                blocks = [
-                    record.block for record in campaign.ledger.list_changed_records(entry.base_sequence)
-                ]
-                self._add_candidates(
-                    itertools.chain(blocks, *map(campaign.graph.readers.__getitem__, blocks))
-                )
+                blocks = [item.block for item in campaign.ledger.list_changed_records(entry.base_sequence)]
+                self._add_candidates(itertools.chain(blocks, _iterate_readers(graph, blocks)))
+                for record in (
+                    item
+                    for change in entry.campaigns
+                    if change.name == campaign.name
+                    for item in change.actions
+                ):
+                    if isinstance(record.action, ApproveStage):
+                        self._add_candidates(_iterate_readers(graph, graph.stage_blocks[record.action.stage]))
 
     def _add_candidates(self, blocks: Iterable[int]) -> None:
         self._candidates.update(dict.fromkeys(blocks))
@@ -163,6 +172,8 @@ class Reuser:
             obstacle = (
                 await self._commit_results(campaign, request) if request.sources and request.versions else ""
             )
+            if campaign.graph.get_stage(block).repeats:
+                await self._adopter.copy_results(campaign, block, request.epoch, request.skips_unreachable)
             await context.commit_entry(BlockMatched(campaign.name, block, request.epoch, obstacle))
             failures.pop(block, None)
         except RpcError as error:
@@ -270,3 +281,9 @@ class Reuser:
                     f"{self._context.site} cannot find reusable results for block {block}: {failure.cause}",
                     "repair the worker that this names, or else start, replace or free space on its stores",
                 )
+
+
+def _iterate_readers(graph: BlockGraph, blocks: Iterable[int]) -> Iterator[int]:
+    for block in blocks:
+        yield from graph.readers[block]
+        yield from graph.barrier_readers[block]

@@ -3,6 +3,7 @@
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.registry.invariants import InvariantChecker
 from skyledger.registry.leader import relocation
+from skyledger.registry.leader.adopting import Adopter
 from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
@@ -52,7 +53,8 @@ class LeaderServices:
         )
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context, link)
-        self.reuser = Reuser(context, self.dispatcher)
+        adopter = Adopter(context, link, self.dispatcher)
+        self.reuser = Reuser(context, self.dispatcher, adopter)
         checkpointer = Checkpointer(context, link, peers, self.dispatcher)
         node_health = NodeHealthMonitor(context, self.monitor, self.dispatcher)
         software = SoftwareMonitor(context, peers)
@@ -99,6 +101,7 @@ class LeaderServices:
         auditor.start()
         sealer.start()
         self.reuser.start()
+        adopter.start()
         checkpointer.start()
         self.receiver.start(peers.reports_received)
         self.queries.start()

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.repeats import find_adoptable_blocks
 from skyledger.plan.phases import Phase
 from skyledger.protocol.sites import SiteReport
 
@@ -34,13 +35,15 @@ class PhaseBacklogs:
         self._graph = ledger.graph
         self.phase = phase
         capacities = [reports[site].capacity, *(report.capacity for report in reports.values())]
-        unit = self._unit_stage = phase.stages[0].name
+        # A second instance that adopts every result is never timed.
+        timed_names = {stage.name: stage.repeats or stage.name for stage in phase.stages}
+        unit = self._unit_stage = timed_names[phase.stages[0].name]
         # A site that has timed no such job is assumed to be as fast per slot as the first one that has.
         self._reference = next((item for item in capacities if unit in item.job_seconds), capacities[0])
         unit_s = self._reference.job_seconds.get(unit, 1.0)
         self._job_work = {  # By stage.
-            name: next(filter(None, (item.job_seconds.get(name) for item in capacities)), unit_s) / unit_s
-            for name in (stage.name for stage in phase.stages)
+            stage: next(filter(None, (item.job_seconds.get(name) for item in capacities)), unit_s) / unit_s
+            for stage, name in timed_names.items()
         }
         self.by_site = {name: self._estimate_backlog(report) for name, report in reports.items()}
 
@@ -74,8 +77,12 @@ class PhaseBacklogs:
     def _estimate_backlog(self, report: SiteReport) -> Backlog:
         totals, capacity = self._ledger.totals[report.site], report.capacity
         work = sum(totals.count_unaccepted_jobs(stage) * weight for stage, weight in self._job_work.items())
+        # Adoption needs no slot. `measure_work` does count these jobs, since a recipient has to run them.
+        adoptable = find_adoptable_blocks(self._ledger, report.site) & self.phase.blocks
+        work -= self.measure_work(adoptable)
         for block, job_count in self._ledger.iterate_done_blocks(report):
-            work -= job_count * self._job_work.get(self._graph.get_stage_name(block), 0.0)
+            if block not in adoptable:
+                work -= job_count * self._job_work.get(self._graph.get_stage_name(block), 0.0)
         if not capacity.can_work:
             return Backlog(work, 0.0)
         measured = capacity if self._unit_stage in capacity.job_seconds else self._reference

@@ -6,6 +6,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from skyledger.ledger.mobility import find_awaited_blocks, find_movable_blocks
+from skyledger.ledger.repeats import list_second_blocks
 from skyledger.plan.phases import Phase
 from skyledger.plan.regions import list_compact_orders, order_blocks_by_affinity, order_by_affinity
 from skyledger.protocol.ledger import Move
@@ -58,6 +59,11 @@ class Balancer:
                     )
                     owners.update(dict.fromkeys(taken, site))
                     remaining = remaining - taken
+        for block in blocks if self._ledger.repeating_stages else ():
+            for second in list_second_blocks(self._ledger, block):  # Its owner can then adopt the packs.
+                site = owners.get(second, self._ledger.records[second].owner)
+                if site in recipients and self._graph.can_run(block, site):
+                    owners[block] = site
         return [self._campaign.describe_move(block, owners[block]) for block in blocks]
 
     def choose_survey_site(self, block: int, sites: Iterable[str]) -> str | None:

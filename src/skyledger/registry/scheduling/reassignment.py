@@ -334,6 +334,8 @@ def _may_reuse_results(campaign: SiteCampaign, block: int) -> bool:
             return not seal.reused_job_count
         return not campaign.awaits_reuse(input_block) and input_block not in campaign.progress
 
+    if campaign.graph.get_stage(block).repeats and not campaign.has_reusable_stage(block):
+        return False
     return campaign.can_match(block) or (
         campaign.awaits_reuse(block) and not any(map(is_recomputed, campaign.graph.inputs[block]))
     )

@@ -1,16 +1,19 @@
 """Which unstarted blocks of one phase a site gives away, so that all sites finish that phase together."""
 
+import itertools
 import math
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 from pyroaring import BitMap
 
+from skyledger.ledger.repeats import list_second_blocks
 from skyledger.plan.phases import Phase
 from skyledger.plan.regions import list_compact_orders, order_blocks_by_affinity, order_by_affinity
 from skyledger.protocol.ledger import Move
 from skyledger.protocol.sites import SiteReport
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.scheduling import repeats
 from skyledger.registry.scheduling.backlogs import Backlog, PhaseBacklogs
 from skyledger.registry.scheduling.borders import BorderModel
 
@@ -80,6 +83,13 @@ class Rebalancer:
         )
         blocks = self._select_region(recipient, schedule, unstarted, link_bytes_per_s)
         blocks = blocks or self._select_single_blocks(recipient, unstarted)
+        if self._ledger.repeating_stages:
+            followers = (
+                item
+                for item in repeats.iterate_followers(self._ledger, blocks)
+                if all(map(is_unstarted, item))
+            )
+            blocks = list(dict.fromkeys(itertools.chain(blocks, *followers)))
         return [self._campaign.describe_move(block, recipient) for block in blocks]
 
     def _select_region(
@@ -110,15 +120,20 @@ class Rebalancer:
         return [*group_blocks, *(block for block in images if owners[block] == recipient)]
 
     def _select_single_blocks(self, recipient: str, unstarted: BitMap) -> list[int]:
-        """These add no border, so any subset can move."""
+        """These add no border, so any subset can move, unless a later phase needs their packs."""
         backlogs, near = self._backlogs, self._ledger.list_shards(recipient, self._phase)
         movable = (unstarted & self._phase.single_blocks) - self._ledger.find_unrunnable_blocks(recipient)
         if not movable:
             return []
         blocks = order_blocks_by_affinity(self._graph, movable, near)
-        blocks = backlogs.select_fitting_blocks(blocks, self._compute_quota(recipient)) or [
-            min(movable, key=lambda block: backlogs.measure_work([block]))
-        ]
+        quota = self._compute_quota(recipient)
+        if first_blocks := [block for block in blocks if list_second_blocks(self._ledger, block)]:
+            blocks = list(repeats.iterate_shard_prefix(self._ledger, first_blocks, recipient))
+            work = np.cumsum([backlogs.measure_work([block]) for block in blocks])
+            blocks = blocks[: max(1, int(work.searchsorted(quota)))]
+        else:
+            smallest = min(movable, key=lambda block: backlogs.measure_work([block]))
+            blocks = backlogs.select_fitting_blocks(blocks, quota) or [smallest]
         return blocks if self._is_gain_sufficient(recipient, backlogs.measure_work(blocks)) else []
 
     def _compute_quota(self, recipient: str) -> float:

@@ -13,6 +13,7 @@ from skyledger.registry.campaign import SiteCampaign
 CONNECTED_RESERVE_RATIO = 1.0
 CUT_OFF_RESERVE_RATIO = 0.2  # Such a site keeps working (P3).
 LOW_SPACE_RATIO = 2 * CONNECTED_RESERVE_RATIO
+KEPT_RESERVE_RATIO = 0.25  # The free space for each accepted byte that is kept for a stage with `repeats`.
 CUT_OFF_AFTER_S = 30.0  # Without a ledger quorum. A failover or a saturated link must not spend the reserve.
 UNMEASURED_TICK_COUNT = 8  # The stores' free space may not reflect the completions of so many ticks.
 
@@ -50,8 +51,12 @@ class SpaceBudget:
         """Whether the site is near its reserve, so that other sites' copies should go elsewhere."""
         return self._free_bytes < LOW_SPACE_RATIO * self._estimate_unaccepted_bytes()
 
+    def can_keep(self, job_counts: Mapping[str, int]) -> bool:
+        """Return whether the results of that many accepted jobs, by stage, leave enough space to work."""
+        return not self.is_low and self._free_bytes >= KEPT_RESERVE_RATIO * self._estimate_bytes(job_counts)
+
     def record_completion(self, completion: Completion) -> None:
-        if completion.reused:
+        if completion.reused and completion.reused.manifest.campaign != completion.campaign:
             return
         if (stage := self._campaign.get_stage_name(completion.block)) in self._unobserved_stages:
             self._unobserved_stages.remove(stage)

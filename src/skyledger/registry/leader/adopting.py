@@ -1,0 +1,209 @@
+"""Commits what a stage with `repeats` takes from the first instance, before any of a block's jobs is leased.
+
+A copy doubles a block's bytes until it is accepted, and fixes its owner. So each block waits for its turn.
+"""
+
+import logging
+
+from pyroaring import BitMap
+
+from skyledger.ledger import repeats
+from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.codec import serialize_jobs
+from skyledger.protocol.control import SitePause
+from skyledger.protocol.files import hash_manifests
+from skyledger.protocol.ledger import DropRepeatedPacks, LedgerDelta, Receipt
+from skyledger.protocol.reuse import AdoptionRequest
+from skyledger.protocol.work import CompletionStatus
+from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.entries import BlockMatched, PlanHeld
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
+from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.scheduling.scheduler import Scheduler
+from skyledger.system.clock import get_time
+from skyledger.system.events import EventSource
+
+logger = logging.getLogger(__name__)
+
+ADOPTIONS_PER_STORE = 2
+QUEUED_JOBS_PER_SLOT = 2  # With more waiting jobs, no further reader is needed yet.
+MIN_INTERVAL_S = 0.05
+REVIEW_INTERVAL_S = 0.25
+# A store that restarts within this time, or within `fence_after_s` if that is less, costs no recomputation.
+MAX_UNREACHABLE_S = 60.0
+DROP_INTERVAL_S = 1.0  # Stores delete the previous packs meanwhile.
+DROPPED_SHARE = 0.1  # Of the blocks whose packs remain.
+
+
+class Adopter:
+    def __init__(self, context: LeaderContext, link: LedgerLink, dispatcher: Dispatcher) -> None:
+        self._context = context
+        self._link = link
+        self._dispatcher = dispatcher
+        # These blocks have their exclusions. The listener must match them, and then call `copy_results`.
+        self.match_due: EventSource[list[int]] = EventSource()
+        self._max_count = ADOPTIONS_PER_STORE * len(context.cluster.sites[context.site].stores)
+        self._running: set[tuple[str, int, int]] = set()  # Campaign, block and epoch.
+        # By the same key: when the first adoption failed, and when the latest did.
+        self._failure_times: dict[tuple[str, int, int], tuple[float, float]] = {}
+        self._finished: EventSource[()] = EventSource()
+
+    def start(self) -> None:
+        context = self._context
+        changed = context.watch_entries(LedgerDelta, Receipt, PlanHeld, SitePause)
+        context.run_on_events(self._start_adoptions, changed, self._finished, min_interval_s=MIN_INTERVAL_S)
+        context.run_on_events(self._drop_packs, changed, min_interval_s=DROP_INTERVAL_S)
+
+    def _get_scheduler(self) -> Scheduler | None:
+        scheduler = self._dispatcher.scheduler
+        is_relevant = scheduler and scheduler.campaign.ledger.repeating_stages
+        return scheduler if scheduler and is_relevant and not scheduler.campaign.ledger.is_closed else None
+
+    async def _start_adoptions(self) -> float | None:
+        machine, scheduler = self._context.machine, self._get_scheduler()
+        if scheduler is None:
+            return _await_scheduler(machine.latest_campaign)
+        if self._dispatcher.is_paused or machine.site in machine.ledger.site_modes.fenced:
+            return None
+        campaign, queue, now = scheduler.campaign, scheduler.queue, get_time()
+        if not (blocks := _list_waiting_blocks(campaign)) or len(self._running) >= self._max_count:
+            return None
+        is_supplied = queue.is_throttled or (
+            queue.has_jobs
+            and sum(queue.job_counts.values()) > QUEUED_JOBS_PER_SLOT * scheduler.leases.slot_count
+        )
+        adoptable = repeats.find_adoptable_blocks(campaign.ledger, campaign.site)
+        is_deferred = False
+        for block in sorted(filter(queue.ranks.__contains__, blocks), key=queue.ranks.__getitem__):
+            key = campaign.name, block, campaign.ledger.records[block].epoch
+            if len(self._running) >= self._max_count:
+                break
+            if key in self._running or not _is_needed(campaign, block, block in adoptable):
+                continue
+            is_early = is_supplied and block in adoptable and not campaign.list_reader_sites(block)
+            if is_early or (
+                key in self._failure_times and now < self._failure_times[key][1] + RETRY_INTERVAL_S
+            ):
+                is_deferred = True
+            else:
+                self._running.add(key)
+                self._context.start_task(self._adopt_block, campaign, block, key[2])
+        return REVIEW_INTERVAL_S if is_deferred or queue.is_rebuilding else None
+
+    async def _adopt_block(self, campaign: SiteCampaign, block: int, epoch: int) -> None:
+        key = campaign.name, block, epoch
+        failed_s = get_time() - self._failure_times[key][0] if key in self._failure_times else 0.0
+        skips_unreachable = failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s)
+        try:
+            if campaign.has_reusable_stage(
+                block
+            ):  # Reuse copies nothing, and lets the readers be reused too.
+                await self._commit_outcomes(campaign, block, epoch, [], skips_unreachable)
+                campaign.adopted_epochs[block] = epoch
+                self.match_due.emit([block])
+            else:
+                await self.copy_results(campaign, block, epoch, skips_unreachable)
+                await self._context.commit_entry(BlockMatched(*key))
+            self._failure_times.pop(key, None)
+        except RpcError as error:
+            log_failed_step(error)
+            self._failure_times[key] = self._failure_times.get(key, (get_time(),))[0], get_time()
+        finally:
+            self._running.remove(key)
+            self._finished.emit()
+
+    async def copy_results(
+        self, campaign: SiteCampaign, block: int, epoch: int, skips_unreachable: bool
+    ) -> None:
+        """Commit an outcome for each job whose first instance is excluded, or has a current result here."""
+        ledger, versions = campaign.ledger, list[tuple[str | None, str]]()
+        if block in repeats.find_adoptable_blocks(ledger, campaign.site):
+            versions.append((None, ledger.pipeline.version))
+            if reuse := ledger.spec.reuse:
+                versions += reuse.list_reusable_versions(
+                    ledger.pipeline, ledger.graph.get_stage(block).repeats
+                )
+        await self._commit_outcomes(campaign, block, epoch, versions, skips_unreachable)
+
+    async def _commit_outcomes(
+        self,
+        campaign: SiteCampaign,
+        block: int,
+        epoch: int,
+        versions: list[tuple[str | None, str]],
+        skips_unreachable: bool,
+    ) -> None:
+        ledger, inputs = campaign.ledger, campaign.get_inputs(block)
+        first = repeats.get_first_block(ledger, block)
+        if first is None or inputs is None or (seal := ledger.records[first].seal) is None:
+            raise RpcError(ErrorCode.REVOKED, f"block {block} no longer has its inputs")
+        jobs = BitMap(range(campaign.graph.job_counts[block] if versions or seal.excluded_job_count else 0))
+        while jobs := campaign.remove_excluded_jobs(block, campaign.select_needed_jobs(block, epoch, jobs)):
+            request = AdoptionRequest(
+                first_manifest=seal.manifest,
+                block=block,
+                epoch=epoch,
+                stage=campaign.graph.get_stage(block),
+                pipeline=ledger.pipeline,
+                inputs_digest=hash_manifests(inputs),
+                jobs=serialize_jobs(jobs),
+                versions=versions,
+                skips_unreachable=skips_unreachable,
+            )
+            reply = await self._context.stores.adopt_block(request)
+            for completion in reply.completions:
+                result = await self._context.commit_entry(completion)
+                if result and result.status != CompletionStatus.DONE:
+                    raise RpcError(ErrorCode.REVOKED, f"block {block} changed during its adoption")
+            jobs = BitMap.deserialize(reply.remaining_jobs)
+
+    async def _drop_packs(self) -> float | None:
+        """The packs that are kept for a later phase must leave the space to finish the first."""
+        if (scheduler := self._get_scheduler()) is None:
+            return _await_scheduler(self._context.machine.latest_campaign)
+        campaign, ledger, ranks = scheduler.campaign, scheduler.campaign.ledger, scheduler.queue.ranks
+        if campaign.policy.keep_intermediates or ledger.is_complete:
+            return None
+        kept = repeats.find_kept_blocks(ledger, campaign.site)
+        job_counts = {stage: ledger.count_jobs(blocks) for stage, blocks in kept.items()}
+        if self._link.is_fresh and not scheduler.queue.space.can_keep(job_counts):
+            blocks = list(BitMap.union(BitMap(), *kept.values()))
+            # First go the packs that this site will not adopt, or has adopted, and then those it needs last.
+            waiting = {block: ranks[block] for block in ranks if campaign.awaits_adoption(block)}
+            blocks.sort(
+                key=lambda block: -waiting.get(repeats.list_second_blocks(ledger, block)[0], len(ranks))
+            )
+            if blocks := blocks[: 1 + int(DROPPED_SHARE * len(blocks))]:
+                logger.warning(
+                    "space is low, so the packs of %d block(s) are not kept for a repetition", len(blocks)
+                )
+                await self._link.propose_command(DropRepeatedPacks(campaign.name, sorted(blocks)))
+        return DROP_INTERVAL_S
+
+
+def has_due_adoption(campaign: SiteCampaign) -> bool:
+    return any(_is_needed(campaign, block) for block in _list_waiting_blocks(campaign))
+
+
+def _await_scheduler(campaign: SiteCampaign | None) -> float | None:
+    is_expected = campaign and campaign.ledger.repeating_stages and not campaign.ledger.is_closed
+    return REVIEW_INTERVAL_S if is_expected else None
+
+
+def _list_waiting_blocks(campaign: SiteCampaign) -> list[int]:
+    """Return the blocks that await their adoption, and whose first block is accepted."""
+    ledger, blocks = campaign.ledger, BitMap()
+    for stage in ledger.repeating_stages:
+        blocks |= repeats.select_second_blocks(ledger, stage, ledger.accepted_blocks)
+    blocks &= ledger.unaccepted_blocks[campaign.site] - campaign.state.matched_blocks
+    return list(filter(campaign.awaits_adoption, blocks))
+
+
+def _is_needed(campaign: SiteCampaign, block: int, has_packs: bool = True) -> bool:
+    """A block without packs does not wait for a reader, so that its jobs fill the slots at a barrier."""
+    graph, is_accepted = campaign.graph, campaign.ledger.accepted_blocks.__contains__
+    is_awaited = not has_packs or any(
+        all(map(is_accepted, graph.barrier_inputs[reader])) for reader in graph.readers[block]
+    )
+    return is_awaited and campaign.is_assigned(block) and campaign.has_barrier_inputs(block)

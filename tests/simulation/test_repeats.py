@@ -1,0 +1,91 @@
+"""A stage with `repeats` adopts what its site has, and runs the rest again."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from skyledger.config.campaign import Policy
+from skyledger.protocol.control import UpdatePipeline
+from skyledger.protocol.records import MoveReason
+from tests.simulation.cluster import SimulatedCluster, run_cluster
+from tests.simulation.graphs import DETECTOR, PATCH, REPEATS, Graph, GraphStage
+from tests.simulation.scripting import list_move_reasons, run_graph, wait_for_stage_start
+from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, Settings
+from tests.simulation.test_store_space import IMAGE_BYTES, LimitedDisks, submit_small_shards
+
+pytestmark = pytest.mark.slow
+
+SLOW_FIT = {"job_seconds": 0.1, "stage_seconds": {"fit": 3.0}}
+NO_INTERMEDIATES = Policy(keep_intermediates=False)
+ONLY_PIXELS = Graph(
+    (
+        GraphStage("calibrate", DETECTOR, (), ("image",)),
+        GraphStage("pixels", repeats="calibrate"),
+        GraphStage("measure", PATCH, ("pixels.image",), publish=("catalog",)),
+    )
+)
+
+
+def count_first_jobs(cluster: SimulatedCluster) -> int:
+    return cluster.plan.graph.stage_job_counts["calibrate"]
+
+
+def test_packs_are_copied_only_after_the_barrier_and_in_bounded_batches(monkeypatch) -> None:
+    async def check_progress(cluster: SimulatedCluster) -> None:
+        await wait_for_stage_start(cluster, "fit")
+        await asyncio.sleep(2)
+        assert (await cluster.operators[LYRA].get_status()).stages["pixels"].done_job_count == 0
+
+    monkeypatch.setattr("skyledger.reuse.adoption.MAX_BATCH_JOBS", 2)
+    monkeypatch.setattr("skyledger.reuse.adoption.MAX_REPLY_BATCHES", 1)
+    cluster = run_graph(REPEATS, 3, check_progress, pipeline=SLOW_FIT, policy=NO_INTERMEDIATES)
+    assert cluster.pipeline.count_starts("pixels") == 0
+
+
+def test_results_of_an_earlier_pipeline_version_run_again() -> None:
+    async def update_pipeline(cluster: SimulatedCluster) -> None:
+        await wait_for_stage_start(cluster, "fit")
+        action = UpdatePipeline(replace(cluster.plan.pipeline, version="2"))
+        await cluster.operators[LYRA].commit_action(None, action)
+
+    cluster = run_graph(REPEATS, 3, update_pipeline, pipeline=SLOW_FIT)
+    assert cluster.pipeline.count_starts("pixels") >= count_first_jobs(cluster)
+
+
+def test_site_that_lost_its_packs_runs_only_their_jobs_again() -> None:
+    async def wipe_stores(cluster: SimulatedCluster) -> None:
+        await wait_for_stage_start(cluster, "fit")
+        cluster.wipe_stores(NORTHMOOR)
+
+    cluster = run_graph(REPEATS, 3, wipe_stores, pipeline=SLOW_FIT, policy=NO_INTERMEDIATES)
+    assert 0 < cluster.pipeline.count_starts("pixels") < count_first_jobs(cluster) / 2
+
+
+def test_rebalancing_the_first_phase_moves_the_second_instance_and_its_readers() -> None:
+    pipeline = {"job_seconds": 0.01, "stage_seconds": {"calibrate": 1.0}}
+    cluster = run_graph(REPEATS, shares=(8, 1, 1), exposure_count=96, pipeline=pipeline)
+    graph, records = cluster.plan.graph, cluster.campaign.records
+    assert MoveReason.REBALANCE in list_move_reasons(cluster)
+    assert cluster.pipeline.count_starts("pixels") == 0
+    for block in graph.stage_blocks["pixels"]:
+        assert len(graph.readers[block]) > 1 or records[graph.readers[block][0]].owner == records[block].owner
+
+
+def test_kept_packs_are_dropped_before_the_stores_fill() -> None:
+    async def run_script(cluster: SimulatedCluster) -> None:
+        disks = LimitedDisks(cluster, LYRA, 800_000)
+        await submit_small_shards(cluster)
+        await cluster.wait_for_acceptance()
+        assert disks.min_free_bytes > 0
+        assert 0 < cluster.pipeline.count_starts("pixels") < count_first_jobs(cluster)
+
+    settings = Settings(
+        stage_graph=ONLY_PIXELS,
+        exposure_count=960,
+        shares=ONLY_LYRA,
+        liveness_timeout_s=300.0,
+        policy=Policy(keep_intermediates=False, fence_after_s=3600.0),
+        pipeline={"job_seconds": 0.1, "image_bytes": IMAGE_BYTES, "stage_seconds": {"calibrate": 0.3}},
+    )
+    run_cluster(run_script, settings)
