@@ -2,9 +2,10 @@ import copy
 import pickle
 from unittest import mock
 
+import numpy as np
 import pytest
 
-from skyledger.pipeline.inputs import InputCopies
+from skyledger.pipeline.inputs import BatchInputs, InputCopies, InputTable, SourceInputs
 
 
 @pytest.mark.parametrize("is_pickled", [True, False])
@@ -16,4 +17,14 @@ def test_copies_that_a_pool_process_makes_are_removed_with_the_job(tmp_path, mon
         vars(pool_copies).update(vars(copies), _paths=copy.copy(copies._paths))
     assert pool_copies.get_path(mock.Mock(), 0).exists()
     copies.remove_files()
+    assert not any(tmp_path.iterdir())
+
+
+def test_copies_of_a_pool_that_forks_before_any_access_are_removed_with_the_batch(tmp_path, monkeypatch):
+    monkeypatch.setattr(InputCopies, "parent_directory", str(tmp_path))
+    source = SourceInputs(InputTable(None, None, None, {"image": mock.Mock()}), [np.arange(1)])
+    inputs = BatchInputs([source], np.arange(1))
+    forked_inputs = BatchInputs([source], np.arange(1), copies=dict(inputs.copies))
+    assert forked_inputs[0]["image.image"][0].get_path().exists()
+    inputs.remove_copies(np.arange(1))
     assert not any(tmp_path.iterdir())

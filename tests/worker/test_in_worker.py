@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import tempfile
 import time
 from unittest import mock
 
@@ -11,7 +12,8 @@ import uvloop
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.observers import StageObserver
-from tests.worker.site import IMAGE_BLOCK
+from skyledger.worker.processes import in_worker
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, FakeSite, build_one_shard_plan
 from tests.worker.test_isolation import run_jobs
 
 SOURCE = """
@@ -44,6 +46,19 @@ def assert_jobs_succeed(site, job_count):
     run_jobs(site, job_count)
     assert not site.failures and site.list_done_jobs() == list(range(job_count))
     assert not any(b"wrong process" in contents for contents in site.files.values())
+
+
+def test_reading_inputs_keeps_a_job_in_a_worker_that_has_not_used_tmpdir(monkeypatch, caplog):
+    async def run_campaign():
+        async with site.start_worker(200):
+            await site.run_block(IMAGE_BLOCK)
+            monkeypatch.setattr(tempfile, "tempdir", None)  # `gettempdir` then probes by creating a file.
+            await site.run_block(PATCH_BLOCK)
+
+    monkeypatch.setattr(in_worker, "has_child_variables", lambda: False)
+    site = FakeSite(build_one_shard_plan(image_seconds=0.001, patch_seconds=0.001))
+    uvloop.run(run_campaign())
+    assert "in_worker" not in "".join(caplog.messages)
 
 
 @pytest.mark.slow

@@ -37,11 +37,10 @@ class InputCopies:
         self.error: OSError | None = None  # The reason why a file could not be created.
         self.failed_bytes = 0  # The size of that file.
         self._paths: dict[tuple[InputColumn, int], Path] = {}
-        # It is named before its first use, so that the processes of a job's pool share it.
+        # A child names it before its first use, so that the processes of a job's pool share it.
+        # A worker cannot: `gettempdir` may create a file, which `in_worker` forbids.
         # A job may write further files beside those of `get_path`.
-        self._directory = (
-            directory or f"{self.parent_directory or tempfile.gettempdir()}/{secrets.token_hex(8)}"
-        )
+        self._directory = directory or (self._choose_directory() if self.parent_directory else "")
         self._lock = threading.Lock()
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -56,6 +55,7 @@ class InputCopies:
         try:
             with self._lock:
                 if (column, image) not in self._paths:
+                    self._directory = self._directory or self._choose_directory()
                     Path(self._directory).mkdir(0o700, exist_ok=True)
                     descriptor, path = tempfile.mkstemp(prefix="input-", dir=self._directory)
                     os.close(descriptor)
@@ -72,6 +72,9 @@ class InputCopies:
                 column.reclaim_copy(image, path)
         if os.path.lexists(self._directory):
             shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _choose_directory(self) -> str:
+        return f"{self.parent_directory or tempfile.gettempdir()}/{secrets.token_hex(8)}"
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -260,6 +263,12 @@ class BatchInputs(Sequence[Any]):
     job_numbers: IntArray  # Identify the jobs in `copies`, which all selections of a batch share.
     is_shorthand: bool = False  # Whether an item is the only source's `InputSequence`, and not `JobInputs`.
     copies: dict[int, InputCopies] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        """In a child, a pool may fork before any access. Only shared inputs are not worth a name per job."""
+        if InputCopies.parent_directory and any(source.job_rows for source in self.sources):
+            for number in self.job_numbers.tolist():
+                self._open_copies(number)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The processes of a job's pool share its directories of copies. A worker's child has its own."""
