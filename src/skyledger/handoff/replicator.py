@@ -1,6 +1,7 @@
 """Makes this site hold files: the one operation behind handoffs, receipts, repair and the release check."""
 
 import asyncio
+import contextlib
 
 from cachetools import LRUCache
 
@@ -9,9 +10,9 @@ from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose
-from skyledger.protocol.store import PUT_PIECES, REPAIR_PIECES, FileState, ReplicaRequest
+from skyledger.protocol.store import PUT_PIECES, REPAIR_PIECES, FileRanges, FileState, ReplicaRequest
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import SingleFlight
+from skyledger.store.concurrency import SingleFlight, split_batches
 from skyledger.store.inventory import Inventory
 from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
@@ -28,6 +29,7 @@ MAX_ATTEMPTS = 3
 MAX_READ_ATTEMPTS = 2
 MAX_CONCURRENT_COPIES = 32
 MAX_CONCURRENT_REREADS = 4
+REREAD_FILE_COST = 16 << 10  # In bytes. Limits a batch to 256 files.
 MAX_ABSENT_FILES = 100_000
 _PRESENT_RESULTS = (Availability.HELD, Availability.DEGRADED)
 
@@ -157,8 +159,29 @@ class Replicator:
                     raise
                 unread_files.add(file)
 
-        await process_items(reread_file, files, MAX_CONCURRENT_REREADS)
+        await process_items(reread_file, await self._reread_own_copies(files), MAX_CONCURRENT_REREADS)
         return unread_files
+
+    async def _reread_own_copies(self, files: list[FileRef]) -> list[FileRef]:
+        """Return the files that this store cannot read whole. It is the first choice for most of `files`."""
+        unread_files: dict[FileRef, None] = {}
+        extents = (
+            FileRanges(file, [offset], [min(REQUEST_BYTES, file.size - offset)])
+            for file in files
+            for offset in range(0, file.size, REQUEST_BYTES)
+        )
+
+        async def reread_batch(batch: list[FileRanges]) -> None:
+            results: list[bytes | FileState] = [FileState.UNREADABLE] * len(batch)
+            with contextlib.suppress(OSError):
+                results = await self._inventory.read_ranges(batch)
+            for extent, result in zip(batch, results, strict=True):
+                if isinstance(result, FileState):
+                    unread_files[extent.file] = None
+
+        batches = split_batches(extents, REQUEST_BYTES, lambda extent: extent.sizes[0] + REREAD_FILE_COST)
+        await process_items(reread_batch, batches, MAX_CONCURRENT_REREADS)
+        return list(unread_files)
 
     async def _restore_copies(
         self, file: FileRef, options: FetchOptions, holders: list[str]

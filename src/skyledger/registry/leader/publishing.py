@@ -26,7 +26,7 @@ from skyledger.registry.leader.queries import QueryHandler, collect_records
 from skyledger.registry.leader.replication import BlockReplicator, describe_block_files, describe_loss
 from skyledger.registry.validation import validate_submission
 from skyledger.store.concurrency import split_batches
-from skyledger.system.concurrency import process_items
+from skyledger.system.concurrency import gather_pair, process_items
 
 CONFIRM_BATCH_BYTES = 256 << 20
 BLOCK_OVERHEAD_BYTES = 128 << 10
@@ -165,22 +165,14 @@ class Publisher:
 
     async def _prepare_release(self, campaign: SiteCampaign, request: PublishRequest) -> PublishReply:
         """Derive the release from the ledger's records, and return it if all its files are at two sites."""
-        built = PublishReply(release=campaign.ledger.header.release)
-        if built.release is None:
-            stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
-            build_request = BuildRequest(
-                collect_records(campaign), stale_sites, request.is_check_only, request.waivers
-            )
-            try:
-                built = await self._context.stores.build_release(build_request)
-            except RpcError as error:
-                built = PublishReply([f"no store at {campaign.site} can build the release: {error}"])
         documents = campaign.ledger.list_documents()
-        if built.release and not request.is_check_only:
-            documents += built.release.documents.values()
-        found = check_replica_counts(
-            campaign, await self._find_files(campaign, list(dict.fromkeys(documents)))
+        built, availability = await gather_pair(
+            self._build_release(campaign, request), self._find_files(campaign, documents, with_blocks=True)
         )
+        if built.release and not request.is_check_only:
+            added = [file for file in built.release.documents.values() if file not in documents]
+            availability |= await self._find_files(campaign, added, with_blocks=False)
+        found = check_replica_counts(campaign, availability)
         if reasons := found.refusal_reasons + built.refusal_reasons:
             if not (is_permanent := found.is_permanent or built.is_permanent):
                 problems = (await self._queries.build_status(campaign)).problem_details
@@ -188,17 +180,31 @@ class Publisher:
             return PublishReply(reasons, is_permanent)
         return built
 
+    async def _build_release(self, campaign: SiteCampaign, request: PublishRequest) -> PublishReply:
+        if release := campaign.ledger.header.release:
+            return PublishReply(release=release)
+        stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
+        build_request = BuildRequest(
+            collect_records(campaign), stale_sites, request.is_check_only, request.waivers
+        )
+        try:
+            return await self._context.stores.build_release(build_request)
+        except RpcError as error:
+            return PublishReply([f"no store at {campaign.site} can build the release: {error}"])
+
     def _list_reachable_sites(self) -> list[str]:
         return [self._context.site, *self._peers.list_live_sites()]
 
-    async def _find_files(self, campaign: SiteCampaign, documents: list[FileRef]) -> AvailabilityBySite:
+    async def _find_files(
+        self, campaign: SiteCampaign, documents: list[FileRef], *, with_blocks: bool
+    ) -> AvailabilityBySite:
         """Ask two reachable sites for each block, its holders first, and then one more while that fails."""
-        sites = self._list_reachable_sites()
+        sites, documents = self._list_reachable_sites(), list(dict.fromkeys(documents))
         availability: AvailabilityBySite = defaultdict(dict)
         candidates = {
             record.seal: sorted(sites, key=record.holders.__contains__, reverse=True)
             for record in campaign.ledger.records.values()
-            if record.seal
+            if with_blocks and record.seal
         }
         start_locks = {site: asyncio.Lock() for site in sites}
 
