@@ -67,7 +67,9 @@ def check_leaderless_page(page):
 
 
 def check_page_without_workers(page):
-    expect(page.locator("#alerts .error code").first).to_have_text("skyledger site fence lyra")
+    expect(page.locator("#alerts .error code").first).to_have_text("skyledger site fence SITE")
+    expect(page.locator("#alerts .error")).to_have_count(1)
+    expect(page.locator("#alerts .cause")).to_have_count(3)
     expect(page.locator("#state .error")).to_have_text("3 problem(s)")
 
 
@@ -169,3 +171,18 @@ def test_page_drops_retried_failures_and_marks_a_site_without_stores(page, snaps
             site.failed_job_count, site.store_count, site.has_enough_stores = 0, 0, False
         expect(page.locator("#failures")).to_have_text("0 job(s) have exhausted their attempts.")
         expect(page.locator("#sites .badge")).to_have_text(["no stores"] * 3)
+
+
+@pytest.mark.slow
+def test_shard_details_need_no_mouse_and_follow_a_new_plan_of_the_same_name(page, snapshots):
+    poller = SimpleNamespace(**vars(copy.deepcopy(snapshots["blocked"])))
+    server = open_http_server(build_application(poller), *create_listeners("127.0.0.1", 0, 1))
+    with serve_in_thread(server) as url:
+        page.goto(url)
+        page.locator("#shards path").first.dispatch_event("click")
+        expect(page.locator("#shard-details")).to_contain_text("Shard 0 near RA")
+        page.locator("#sky-map").press("ArrowRight")
+        expect(page.locator("#shard-details")).to_contain_text("Shard 1 near RA")
+        poller.sky_map.centers[0] = (123.5, 0.0)
+        poller.sky_map.plan_digest = poller.view.plan_digest = "other"
+        expect(page.locator("#shards path").first).to_have_attribute("data-label", re.compile("RA 123.5"))

@@ -21,7 +21,7 @@ def build_patch_map(patches, order, shard_order):
     shards = Shards(cells, np.full(len(cells), shard_order))
     graph = BlockGraph(_compute_shard_centers(shards), job_counts.tolist(), [])
     return build_sky_map(
-        "dr1", SimpleNamespace(graph=graph, shards=shards, patches=patches, patch_order=order)
+        "dr1", SimpleNamespace(graph=graph, shards=shards, patches=patches, patch_order=order), ""
     )
 
 

@@ -65,3 +65,13 @@ def test_failed_repair_is_not_called_a_loss(ledger, fenced_sites, is_degraded, e
     (problem,) = build_status(ledger, ledger.latest_campaign, reports, LYRA, 0.0).problem_details
     assert problem.kind == expected_kind and "lyra cannot repair its copies" in problem.cause
     assert ("at no available site" in problem.remedy) != is_degraded
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_waiting_for_copies_is_advised_only_if_a_site_can_take_them(ledger, is_silent):
+    ledger.site_modes = SiteModes(fenced=(NORTHMOOR,))
+    reports = {site: build_report(site) for site in (LYRA, NORTHMOOR)}
+    reports[WESTHAVEN] = build_report(WESTHAVEN, 60.0 * is_silent)
+    problems = build_status(ledger, ledger.latest_campaign, reports, LYRA, 0.0).problem_details
+    (remedy,) = (item.remedy for item in problems if item.kind == ProblemKind.MISSING_COPIES)
+    assert ("wait while the other sites copy" in remedy) != is_silent

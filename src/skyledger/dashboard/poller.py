@@ -76,7 +76,10 @@ class Poller:
 
     async def _update_sky_map(self) -> None:
         campaign = self._follower.ledger.latest_campaign
-        if campaign is None or (self.sky_map and self.sky_map.campaign == campaign.name):
+        if campaign is None:
+            return
+        name, digest = campaign.name, campaign.spec.plan.digest.hex()
+        if self.sky_map and (self.sky_map.campaign, self.sky_map.plan_digest) == (name, digest):
             return
         try:
             plan = await read_plan(self._client, campaign.spec)
@@ -86,7 +89,7 @@ class Poller:
             )
             await asyncio.sleep(PLAN_RETRY_INTERVAL_S)
         else:
-            self.sky_map = await asyncio.to_thread(build_sky_map, campaign.name, plan)
+            self.sky_map = await asyncio.to_thread(build_sky_map, name, plan, digest)
 
     async def _update_view(self) -> None:
         try:
@@ -117,6 +120,7 @@ class Poller:
         if campaign:
             self._history.record_counts(now, view.get_current_done_counts(status))
             result.throughput = view.describe_throughput(status, self._history, now)
+            result.plan_digest = campaign.spec.plan.digest.hex()
             result.shards = classify_shards(campaign, reports)
             result.moves = view.list_moves(campaign)
             result.checklist = build_checklist(status, campaign, reports)

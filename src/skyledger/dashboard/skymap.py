@@ -13,6 +13,7 @@ class SkyMap(msgspec.Struct):
     """`outlines` and `centers` are by shard."""
 
     campaign: str
+    plan_digest: str  # A new cluster may give another plan the same name.
     bounds: list[float]  # x, y, width and height.
     outlines: list[str]  # SVG path data.
     centers: list[
@@ -22,7 +23,7 @@ class SkyMap(msgspec.Struct):
     parallels: list[GridLine]
 
 
-def build_sky_map(campaign: str, plan: Plan) -> SkyMap:
+def build_sky_map(campaign: str, plan: Plan, plan_digest: str) -> SkyMap:
     order, shard_count = plan.patch_order, plan.graph.shard_count
     first_patches, sides = _merge_patches(plan)
     vectors = np.array(plan.graph.shard_centers).T
@@ -32,6 +33,7 @@ def build_sky_map(campaign: str, plan: Plan) -> SkyMap:
     middle_patches = plan.patches[patch_counts.cumsum() - (patch_counts + 1) // 2]
     return SkyMap(
         campaign,
+        plan_digest,
         cells.bounds,
         [
             "".join(f"M{format_points(points)}Z" for points in shard)

@@ -49,6 +49,7 @@ class View(msgspec.Struct):
     status: Status | None = None
     next_step: str = ""
     superseded_campaign: str | None = None  # By this one.
+    plan_digest: str = ""
     shards: ShardStates = msgspec.field(default_factory=ShardStates)
     throughput: Throughput = msgspec.field(default_factory=Throughput)
     links: list[Link] = []

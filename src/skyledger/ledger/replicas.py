@@ -108,7 +108,11 @@ def describe_shortage(
     if unavailable_blocks:
         remedy += f"; {len(unavailable_blocks):,} of the blocks are at no available site"
         remedy += ", and may need a backup" if may_be_lost else ""
-    elif len(sites) - len(outages) >= campaign.spec.required_site_count and not awaits_fence:
+    elif (
+        len(sites) - len(outages) >= campaign.spec.required_site_count
+        and not awaits_fence
+        and _can_take_copies(campaign, blocks, sites)
+    ):
         remedy = f"wait while the other sites copy the blocks, or {remedy}"
     yield Problem(
         ProblemKind.LOST_FILE if may_be_lost else ProblemKind.MISSING_COPIES,
@@ -118,6 +122,15 @@ def describe_shortage(
         f"because {' and '.join(outage.cause for outage in outages)}",
         remedy,
     )
+
+
+def _can_take_copies(campaign: Campaign, blocks: BitMap, sites: Mapping[str, SiteStatus]) -> bool:
+    """Whether each of `blocks` is missing at some site that is in service and has enough stores."""
+    remaining = BitMap(blocks)
+    for name, site in sites.items():
+        if site.has_enough_stores and not (site.stale or site.fenced):
+            remaining &= campaign.held_blocks[name]
+    return not remaining
 
 
 def _describe_outage(name: str, site: SiteStatus, aged: AgedReport) -> _Outage:

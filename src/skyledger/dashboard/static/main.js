@@ -13,7 +13,7 @@ const REQUEST_TIMEOUT_MS = 10_000;
 const PANEL_RENDERERS = [renderHeader, renderSummary, renderSites, renderThroughput, ...Object.values(tableRenderers)];
 
 const panels = document.querySelector("main");
-let drawnCampaign = null;
+let drawnPlanDigest = null;
 
 async function fetchJson(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
@@ -46,12 +46,13 @@ function showUnknownState() {
 }
 
 async function updateSkyMap(view) {
-  if (drawnCampaign !== view.status.campaign) {
+  if (drawnPlanDigest !== view.plan_digest) {
+    drawnPlanDigest = null;
     clearSkyMap();
     const skyMap = await fetchJson("sky-map.json");
-    if (skyMap?.campaign !== view.status.campaign) return;
+    if (skyMap?.plan_digest !== view.plan_digest) return;
     drawSkyMap(skyMap);
-    drawnCampaign = skyMap.campaign;
+    drawnPlanDigest = skyMap.plan_digest;
   }
   renderShards(view);
 }

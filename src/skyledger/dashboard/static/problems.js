@@ -5,13 +5,29 @@ import { formatDuration, formatTime } from "./format.js";
 
 export const SEVERITY_CLASSES = { critical: "error", warning: "warning", info: "muted" };
 
+// Problems of one kind share a banner if their remedies differ only in their own site, which becomes SITE.
+function groupProblems({ problems, status }) {
+  const groups = new Map();
+  const splitWords = (text) => text.split(/([\w-]+)/);
+  for (const problem of problems) {
+    const site = splitWords(problem.cause).find((word) => Object.hasOwn(status?.sites ?? {}, word));
+    const remedy = splitWords(problem.remedy).map((word) => (word === site ? "SITE" : word)).join("");
+    const key = JSON.stringify([problem.kind, problem.severity, remedy]);
+    const group = groups.get(key) ?? { ...problem, causes: [] };
+    if (problem.remedy !== group.remedy) group.remedy = remedy;
+    group.causes.push(problem.cause);
+    groups.set(key, group);
+  }
+  return [...groups.values()];
+}
+
 export function renderAlerts(view) {
-  const problems = view.problems.map(({ severity, cause, remedy }) =>
+  const problems = groupProblems(view).map(({ severity, causes, remedy }) =>
     createElement(
       "p",
       SEVERITY_CLASSES[severity],
       createElement("strong", "", `${severity}: `),
-      cause,
+      ...causes.map((cause) => createElement("span", "cause", cause)),
       createElement("span", "remedy", "Remedy: ", createText(remedy)),
     ),
   );

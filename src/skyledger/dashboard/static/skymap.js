@@ -5,12 +5,27 @@ import { formatCount } from "./format.js";
 
 const STATE_NAMES = ["waiting", "image stage", "patch stage", "done", "accepted", "blocked", "cancelled"];
 const LABEL_SIZE_PX = 12;
+const KEY_STEPS = { ArrowRight: 1, ArrowLeft: -1 };
 
 let mapBounds = null;
+let selectedPath = null;
+
+function selectShard(path) {
+  selectedPath = path;
+  getElement("selected-shard").setAttribute("d", path?.getAttribute("d") ?? "");
+  setChildren("shard-details", path?.textContent ?? "Select a shard, or use the arrow keys, for its details.");
+}
+
+getElement("sky-map").addEventListener("click", ({ target }) => selectShard(target.closest("#shards path")));
+getElement("sky-map").addEventListener("keydown", ({ key }) => {
+  const paths = [...getElement("shards").children];
+  if (key in KEY_STEPS) selectShard(paths.at((paths.indexOf(selectedPath) + KEY_STEPS[key]) % paths.length));
+});
 
 export function clearSkyMap() {
   setChildren("shards");
   setChildren("grid");
+  selectShard(null);
   getElement("stale-shards").removeAttribute("d");
   setChildren("legend", "Waiting for the campaign's plan.");
 }
@@ -70,6 +85,7 @@ export function renderShards({ status, shards: { owners, states, remaining_job_c
       staleOutlines.push(path.getAttribute("d"));
     }
   });
+  selectShard(selectedPath);
   getElement("stale-shards").setAttribute("d", staleOutlines.join(""));
   const countShards = (state) => formatCount(states.filter((each) => each === state).length);
   setChildren(
