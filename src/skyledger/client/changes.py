@@ -66,9 +66,12 @@ def _compare_plans(submitted: Plan, config: CampaignConfig) -> list[str]:
     def is_changed(*names: str) -> bool:
         return not all(_is_equal(getattr(plan, name), getattr(submitted, name)) for name in names)
 
-    changes = {"exposures": is_changed("exposures", "rows"), "camera": is_changed("camera")}
+    changes = {
+        "exposures": is_changed("exposures", "rows") and not is_changed("cone"),
+        "camera": is_changed("camera"),
+    }
     # The shards also depend on the exposures and the camera.
-    sky_keys = ("patch_order", "catalog_margin_arcsec", "catalog_partition_mib")
+    sky_keys = ("patch_order", "cone", "catalog_margin_arcsec", "catalog_partition_mib")
     changes["sky"] = is_changed(*sky_keys) or (is_changed("shards") and not any(changes.values()))
     changes["sky"] |= has_other_margin
     return [section for section in changes if changes[section]]

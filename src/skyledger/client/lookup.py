@@ -115,7 +115,8 @@ def find_patch_job(expander: PlanExpander, patch: int) -> JobRef:
     """Return the job in the stage with the catalog. Raises `InputError` unless the plan has `patch`."""
     plan = expander.plan
     if not is_patch(plan, patch):
-        raise InputError(f"patch {patch} (order {plan.patch_order}) is not in the plan: no image overlaps it")
+        cause = "no image overlaps it" + ", or it lies outside sky.cone" * bool(plan.cone)
+        raise InputError(f"patch {patch} (order {plan.patch_order}) is not in the plan: {cause}")
     return locate_patches(plan, [patch])[0]
 
 
@@ -145,14 +146,15 @@ def find_image_jobs(
 def find_images(plan: Plan, exposure_id: int | str, detector: int | str | None) -> tuple[IntArray, IntArray]:
     """Convert the survey's names to exposure and detector indexes. None selects every detector."""
     rows, detector_count = find_exposure(plan, exposure_id), plan.camera.detector_count
-    indexes, detectors = np.divmod(
-        np.arange(rows.start * detector_count, rows.stop * detector_count), detector_count
-    )
+    positions, detectors = plan.exposures.list_images(np.arange(rows.start, rows.stop), detector_count)
+    indexes = rows.start + positions
     if detector is None:
         return indexes, detectors
     is_match = plan.exposures.get_detector_codes(indexes, detectors) == find_detector(plan, detector)
     if not is_match.any():
-        raise InputError(f"detector {detector} of exposure {exposure_id} is not in the plan")
+        raise InputError(
+            f"detector {detector} of exposure {exposure_id} is not in the plan{_describe_cone(plan)}"
+        )
     return indexes[is_match], detectors[is_match]
 
 
@@ -165,7 +167,14 @@ def find_exposure(plan: Plan, exposure_id: int | str) -> slice:
         index = int(np.searchsorted(ids, key))
         if ids[index : index + 1].tolist() == [key]:
             return slice(index, int(np.searchsorted(ids, key, side="right")))
-    raise InputError(f"exposure {text!r} is not in the plan, whose ids range from {ids[0]} to {ids[-1]}")
+    raise InputError(
+        f"exposure {text!r} is not in the plan, whose ids range from {ids[0]} to {ids[-1]}"
+        + _describe_cone(plan)
+    )
+
+
+def _describe_cone(plan: Plan) -> str:
+    return "; it may lie outside sky.cone" if plan.cone else ""
 
 
 def find_detector(plan: Plan, detector: int | str) -> int:

@@ -139,6 +139,12 @@ class CameraConfig(Section, frozen=True):
             )
 
 
+class ConeConfig(Section, frozen=True):
+    ra: RightAscension
+    dec: Declination
+    radius_deg: Annotated[float, Meta(gt=0, le=180)]
+
+
 class SkyConfig(Section, frozen=True):
     patch_order: Order = 9
     shard_order: Order | None = None
@@ -146,6 +152,7 @@ class SkyConfig(Section, frozen=True):
     catalog_margin_arcsec: Annotated[float, Meta(ge=0, le=1e6)] = DEFAULT_CATALOG_MARGIN_ARCSEC
     catalog_partition_mib: Annotated[float, Meta(ge=0, le=256)] = DEFAULT_CATALOG_PARTITION_MIB
     input_margin_arcsec: Annotated[float, Meta(ge=0, le=3600)] = 0.0
+    cone: ConeConfig | None = None  # Limits the campaign to the patches that overlap it, and their inputs.
 
     def __post_init__(self) -> None:
         if self.shard_order is not None and self.shard_order > self.patch_order:

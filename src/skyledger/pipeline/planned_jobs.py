@@ -41,7 +41,7 @@ def build_planned_batch(
         fields |= vars(expander.describe_images(rows, keys.detector))
         row = RowColumn(plan.rows, rows, keys.detector.astype(np.int16, copy=False))
         if pipeline.stages[stage_name].tables:
-            patches = list_overlapped_patches(plan, rows, keys.detector)
+            patches = list_overlapped_patches(plan, rows, keys.detector, ignores_cone=True)
             fields |= {"reading_patches": np.fromiter(patches, object), "patch_order": plan.patch_order}
         return ImageBatch(row=row, detector_names=plan.camera.names_by_number, **fields)
     fields |= keys.describe_keys(plan)

@@ -9,15 +9,17 @@ import numpy as np
 from skyledger.config.campaign import CampaignConfig, SkyConfig
 from skyledger.config.command import list_placeholders
 from skyledger.config.pipeline import resolve_pipeline
+from skyledger.config.schema import convert_section
 from skyledger.plan import limits
 from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.camera import Camera
 from skyledger.plan.candidates import compute_cell_vectors
+from skyledger.plan.cones import list_cone_patches, select_cone_images
 from skyledger.plan.exposure_blocks import ExposureBlocks, divide_exposures
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import list_extent_cells
 from skyledger.plan.graph import BlockGraph
-from skyledger.plan.plan import Plan
+from skyledger.plan.plan import Cone, Plan
 from skyledger.plan.scan import ScanResult, estimate_patches_per_image, scan_bands, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
 from skyledger.plan.survey import load_campaign_survey
@@ -34,10 +36,17 @@ def build_plan(config: CampaignConfig, base: Shards | None = None) -> Plan:
 
 def plan_survey(survey: Survey, config: CampaignConfig, base: Shards | None = None) -> Plan:
     _check_external_columns(resolve_pipeline(config.pipeline), survey.rows.names)
-    plan = assemble_plan(survey.exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline), base)
+    exposures, rows = survey.exposures, survey.rows
+    if cone := _convert_cone(config.sky):
+        camera, order = _add_margin(survey.camera, config.sky), config.sky.patch_order
+        patches_per_image = estimate_patches_per_image(camera, order)
+        limits.EXPOSURE_OVERLAPS.check_count(patches_per_image * camera.detector_count)
+        indexes, exposures = select_cone_images(exposures, camera, cone, order, patches_per_image)
+        rows = rows.keep_exposures(indexes)
+    plan = assemble_plan(exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline), base)
     return replace(
         plan,
-        rows=survey.rows,
+        rows=rows,
         key_columns=dict(survey.key_columns),
         catalog_margin_arcsec=config.sky.catalog_margin_arcsec,
         catalog_partition_mib=config.sky.catalog_partition_mib,
@@ -47,7 +56,8 @@ def plan_survey(survey: Survey, config: CampaignConfig, base: Shards | None = No
 def assemble_plan(
     exposures: Exposures, camera: Camera, sky: SkyConfig, pipeline: PipelineSpec, base: Shards | None = None
 ) -> Plan:
-    camera = replace(camera, margin=max(camera.margin, math.radians(sky.input_margin_arcsec / 3600)))
+    """With `sky.cone`, `exposures` must come from `select_cone_images`."""
+    camera, cone = _add_margin(camera, sky), _convert_cone(sky)
     patches_per_image = estimate_patches_per_image(camera, sky.patch_order)
     limits.IMAGE_JOBS.check_count(len(exposures) * camera.detector_count)
     limits.EXPOSURE_OVERLAPS.check_count(patches_per_image * camera.detector_count)
@@ -58,6 +68,10 @@ def assemble_plan(
         scan, patch_bands = scan_bands(exposures, camera, sky.patch_order, extent_order)
     else:
         scan, patch_bands = scan_images(exposures, camera, sky.patch_order, extent_order), no_values
+    if cone:
+        is_planned = np.isin(scan.patches, list_cone_patches(cone, sky.patch_order), assume_unique=True)
+        scan = scan._replace(patches=scan.patches[is_planned])
+        patch_bands = patch_bands[is_planned] if len(patch_bands) else patch_bands
     cells = sort_unique(scan.patches >> (2 * (sky.patch_order - extent_order)))
     job_counts = _estimate_job_counts(scan, cells, extent_order)
     shards = choose_shards(sky, camera, cells, job_counts, base)
@@ -104,7 +118,16 @@ def assemble_plan(
         scan.patches,
         patch_bands=patch_bands,
         exposure_blocks=exposure_blocks.row_blocks,
+        cone=cone,
     )
+
+
+def _add_margin(camera: Camera, sky: SkyConfig) -> Camera:
+    return replace(camera, margin=max(camera.margin, math.radians(sky.input_margin_arcsec / 3600)))
+
+
+def _convert_cone(sky: SkyConfig) -> Cone | None:
+    return convert_section(sky.cone, Cone) if sky.cone else None
 
 
 def _check_input_counts(graph: BlockGraph, max_exposure_block_images: int) -> None:

@@ -30,7 +30,8 @@ class ImageClassifier:
     def classify_images(self, footprints: Footprints, exposure_index: IntArray) -> IntArray:
         """Return the index of each image's block in `blocks`, or OTHER_BLOCK."""
         extents, extent_index = footprints.group_by_extent(self._plan.shards.max_order)
-        return self._classify_labels(self._label_extents(extents).take(extent_index), exposure_index)
+        labels = self._label_extents(extents).take(extent_index)
+        return self._classify_labels(labels, exposure_index, footprints.detector)
 
     def classify_small_boxes(
         self, face: int, boxes: IntArray, is_valid: BoolArray, exposure_indexes: IntArray
@@ -49,9 +50,8 @@ class ImageClassifier:
         if labels.min() == _UNKNOWN_LABEL:
             self._label_boxes(face, sort_unique(slots[labels == _UNKNOWN_LABEL]))
             labels = self._box_labels[face].take(slots)
-        return self._classify_labels(
-            labels.reshape(len(exposure_indexes), -1), exposure_indexes[:, None]
-        ).ravel()
+        labels = labels.reshape(len(exposure_indexes), -1)
+        return self._classify_labels(labels, exposure_indexes[:, None], np.arange(labels.shape[1])).ravel()
 
     def _label_boxes(self, face: int, slots: IntArray) -> None:
         """Fill the whole tile around each of `slots`, because the next exposures are nearby."""
@@ -74,7 +74,11 @@ class ImageClassifier:
             )
         return np.fromiter(map(known.__getitem__, extents), np.int64, len(extents))
 
-    def _classify_labels(self, labels: IntArray, exposure_index: IntArray) -> IntArray:
+    def _classify_labels(self, labels: IntArray, exposure_index: IntArray, detector: IntArray) -> IntArray:
+        if self._plan.exposures.omitted_detectors is not None:
+            labels = np.where(
+                self._plan.exposures.has_jobs(exposure_index, detector), labels, len(self._labels)
+            )
         if (site_codes := self._plan.exposures.site_codes) is not None:
             labels = labels * self._plan.exposures.site_code_count + site_codes[exposure_index]
         return self._table.take(labels)

@@ -79,7 +79,8 @@ class FootprintFinder:
         )  # In each camera.
         min_cosine = math.cos(min(radius + math.radians(camera.detector_diameter_deg) / 2, math.pi))
         rows, detector = np.nonzero(directions.T @ camera.center_vectors >= min_cosine)
-        return indexes[rows], detector
+        has_job = self._plan.exposures.has_jobs(indexes[rows], detector)
+        return indexes[rows][has_job], detector[has_job]
 
 
 def compute_image_corners(plan: Plan, exposure_index: IntArray, detector: IntArray) -> FloatArray:

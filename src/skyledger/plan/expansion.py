@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skyledger.plan.arrays import IntArray, raise_malloc_thresholds, sort_unique
 from skyledger.plan.candidates import CandidateFinder
-from skyledger.plan.classification import ImageClassifier
+from skyledger.plan.classification import OTHER_BLOCK, ImageClassifier
 from skyledger.plan.footprints import Footprints, project_in_chunks
 from skyledger.plan.images import ImageColumns, describe_images
 from skyledger.plan.job_inputs import JobInputs, compute_job_inputs
@@ -133,15 +133,17 @@ class PlanExpander:
         return self.plan.rows.get_row(int(exposure_index), int(detector))
 
     def find_image_blocks(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
-        """Return the first detector stage's block of each image, without expanding any block."""
+        """Return the first detector stage's block of each image, or -1 if it has no job. Expands no block."""
         graph, shards = self.plan.graph, self.plan.shards
         image_blocks = np.empty(len(detector), np.int32)
         for chunk, footprints in self.project_chunks(exposure_index, detector):
             extents, _ = footprints.group_by_extent(shards.max_order)
-            first_readers = sorted({readers[0] for readers in shards.find_readers(extents, shards.max_order)})
+            first_readers = sorted(
+                {item[0] for item in shards.find_readers(extents, shards.max_order) if item}
+            )
             blocks = [block for shard in first_readers for block in graph.shard_images[shard]]
             indexes = ImageClassifier(self.plan, blocks).classify_images(footprints, exposure_index[chunk])
-            image_blocks[chunk] = np.take(blocks, indexes)
+            image_blocks[chunk] = np.take([*blocks, OTHER_BLOCK], indexes)
         return image_blocks
 
     def list_patches(self, shard: int) -> NDArray[np.int64]:
@@ -200,6 +202,8 @@ class PlanExpander:
         first_patch = cell << (2 * (self.plan.patch_order - order))
         image_bits = len(rows).bit_length()
         overlaps = self.find_overlaps(shard, exposure_index[rows], detector[rows], image_bits)
+        if self.plan.cone:
+            overlaps = overlaps[np.isin(overlaps >> image_bits, patches - first_patch)]
         first_keys = (np.array([patches, patches + 1]) - first_patch) << image_bits
         starts, stops = overlaps.searchsorted(first_keys.astype(overlaps.dtype))
         if (stops - starts).sum() != len(overlaps) or (starts == stops).any():

@@ -30,7 +30,7 @@ _BlockKeys = dict[int, list[NDArray[np.uint64]]]
 def locate_exposure_images(
     plan: Plan, rows: IntArray, blocks: list[int]
 ) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
-    """Return the image block and job of each detector of the ascending exposure `rows`, in that order.
+    """Return the image block and job of each of `Exposures.list_images(rows)`, for ascending `rows`.
 
     `blocks` is a superset of their blocks.
     """
@@ -43,7 +43,8 @@ def locate_exposure_images(
     row_indexes = np.full(plan.exposure_count, -1, np.int32)
     row_indexes[rows] = np.arange(len(rows))
     block_column, job_column = np.empty((2, len(rows) * detector_count), np.int32)
-    if sum(len(part) for parts in keys.values() for part in parts) != len(job_column):
+    has_job = plan.exposures.has_jobs(rows[:, None], np.arange(detector_count)).ravel()
+    if sum(len(part) for parts in keys.values() for part in parts) != np.count_nonzero(has_job):
         raise SkyledgerError("an exposure block expands to an image that is in none of its input blocks")
     for block in list(keys):
         images = np.sort(np.concatenate(keys.pop(block) + other_keys.pop(block, [])))
@@ -54,7 +55,7 @@ def locate_exposure_images(
         jobs = np.flatnonzero((indexes := row_indexes.take(row)) >= 0)
         positions = indexes[jobs].astype(np.int64) * detector_count + detector[jobs]
         block_column[positions], job_column[positions] = block, jobs
-    return block_column, job_column
+    return block_column[has_job], job_column[has_job]
 
 
 def _compute_block_keys(plan: Plan, rows: IntArray, blocks: list[int]) -> _BlockKeys:

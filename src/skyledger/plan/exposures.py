@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyledger.plan.arrays import FloatArray, IntArray
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
 from skyledger.plan.sphere import compute_camera_axes
 
 
@@ -28,6 +28,8 @@ class Exposures:
     site_sets: tuple[tuple[str, ...], ...] = ()
     # Set if each row is one image with its own position: its detector, as an index into the camera's names.
     detector_codes: NDArray[np.uint16] | None = None
+    # For each row, a little-endian bitmap of the detectors that have no job, being outside `[sky] cone`.
+    omitted_detectors: np.ndarray[Any, np.dtype[np.uint8]] | None = None
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -54,6 +56,27 @@ class Exposures:
         """Return each image's index into the camera's names."""
         return detector if self.detector_codes is None else self.detector_codes[indexes]
 
+    def has_jobs(self, indexes: IntArray, detector: IntArray) -> BoolArray:
+        """Return whether each image has a job. The arguments broadcast."""
+        if self.omitted_detectors is None:
+            return np.ones(np.broadcast_shapes(indexes.shape, detector.shape), np.bool_)
+        return np.asarray(self.omitted_detectors[indexes, detector >> 3] >> (detector & 7) & 1 == 0)
+
+    def list_images(self, indexes: IntArray, detector_count: int) -> tuple[IntArray, IntArray]:
+        """Return the images that have a job, each as a position in `indexes` and a detector."""
+        positions, detector = np.nonzero(self.has_jobs(indexes[:, None], np.arange(detector_count)))
+        return positions, detector.astype(np.int16)
+
+    def list_omitted_images(self, detector_count: int) -> IntArray:
+        """Return the ascending `row * detector_count + detector` of the images without a job."""
+        if self.omitted_detectors is None:
+            return np.empty(0, np.int64)
+        rows = np.flatnonzero(self.omitted_detectors.any(axis=1))
+        positions, detector = np.nonzero(
+            np.unpackbits(self.omitted_detectors[rows], axis=1, bitorder="little")
+        )
+        return np.asarray(rows[positions] * detector_count + detector)
+
     def get_site_codes(self, indexes: IntArray) -> IntArray:
         return np.zeros(len(indexes), np.uint16) if self.site_codes is None else self.site_codes[indexes]
 
@@ -76,4 +99,5 @@ class Exposures:
             site_codes=None if self.site_codes is None else self.site_codes[indexes],
             site_sets=self.site_sets,
             detector_codes=None if self.detector_codes is None else self.detector_codes[indexes],
+            omitted_detectors=None if self.omitted_detectors is None else self.omitted_detectors[indexes],
         )

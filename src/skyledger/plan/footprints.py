@@ -43,7 +43,7 @@ class Footprints:
     ) -> None:
         """With `box_order`, the only valid use is `group_by_extent` at that order."""
         self._exposures, self._camera = exposures, camera
-        self._exposure_index, self._detector = exposure_index, detector
+        self._exposure_index, self.detector = exposure_index, detector
         indexes, exposure = factorize_values(exposure_index)
         axes = exposures.compute_axes(indexes).astype(np.float32)
         corners = camera.corner_vectors.astype(np.float32).take(detector, axis=-1)
@@ -72,7 +72,7 @@ class Footprints:
             return images, cells
         part_count = parts.detector_count // self._camera.detector_count
         part_images = np.repeat(distinct := sort_unique(images), part_count)
-        part = self._detector[part_images].astype(np.int64) * part_count
+        part = self.detector[part_images].astype(np.int64) * part_count
         part += np.tile(np.arange(part_count), len(distinct))
         exposure_index, keys = self._exposure_index[part_images], []
         for chunk, footprints in project_in_chunks(

@@ -116,9 +116,11 @@ def _list_exposure_images(expander: "PlanExpander", block: int, source: str) -> 
     rows = np.flatnonzero(plan.exposure_blocks == graph.get_offset(block)).astype(np.int32)
     blocks, jobs = locate_exposure_images(plan, rows, graph.list_source_blocks(block, graph.stages[0].name))
     blocks += graph.stage_blocks[source].start - graph.shard_count
-    detectors = np.tile(np.arange(detector_count, dtype=np.int16), len(rows))
-    keys = JobKeys(len(jobs), np.repeat(rows, detector_count), detectors)
-    offsets = np.append(np.flatnonzero(plan.exposures.first_rows[rows] == rows), len(rows)) * detector_count
+    positions, detectors = plan.exposures.list_images(rows, detector_count)
+    keys = JobKeys(len(jobs), rows[positions], detectors)
+    offsets = np.append(
+        positions.searchsorted(np.flatnonzero(plan.exposures.first_rows[rows] == rows)), len(jobs)
+    )
     return JobInputs(blocks, jobs, keys, offsets, np.arange(len(jobs), dtype=np.int32))
 
 

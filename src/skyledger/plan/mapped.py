@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skyledger.plan.plan import Plan
 
-_VERSION = 4  # Seeds the checksum, so a file of another version does not match.
+_VERSION = 5  # Seeds the checksum, so a file of another version does not match.
 _ALIGNMENT = 64
 # A file is the arrays, a MessagePack `Plan` with each array's (shape, dtype, offset), and this footer.
 _FOOTER = struct.Struct("<QQ")  # The document's offset, and the checksum of everything before the footer.

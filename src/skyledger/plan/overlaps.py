@@ -25,12 +25,17 @@ def iterate_patch_inputs(plan: Plan, patch: int) -> Iterator[tuple[int, int]]:
             yield from zip(indexes[images].tolist(), detectors[images].tolist(), strict=True)
 
 
-def list_overlapped_patches(plan: Plan, indexes: IntArray, detectors: IntArray) -> list[list[int]]:
-    """Return the ascending patches that read each image."""
+def list_overlapped_patches(
+    plan: Plan, indexes: IntArray, detectors: IntArray, *, ignores_cone: bool = False
+) -> list[list[int]]:
+    """Return the ascending patches that read each image, or with `ignores_cone` those that would."""
     overlaps: set[tuple[int, int]] = set()
     for chunk, footprints in PlanExpander(plan).project_chunks(indexes, detectors):
         for face in footprints.quads:
             images, cells = footprints.find_overlaps(plan.patch_order, window_cell=face, window_order=0)
+            if plan.cone and not ignores_cone:
+                is_planned = plan.patches.take(plan.patches.searchsorted(cells), mode="clip") == cells
+                images, cells = images[is_planned], cells[is_planned]
             overlaps.update(zip((images + chunk.start).tolist(), cells.tolist(), strict=True))
     patches: list[list[int]] = [[] for _ in detectors]
     for image, patch in sorted(overlaps):

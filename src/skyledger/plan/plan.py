@@ -70,9 +70,7 @@ class Plan:
     patch_bands: IntArray = field(default_factory=_create_empty_column)
     # With an exposure stage: for each row of `exposures`, the index of its block in such a stage.
     exposure_blocks: IntArray = field(default_factory=_create_empty_column)
-    cone: Cone | None = None  # `[sky] cone`
-    # The ascending `exposure index * detector count + detector` of the images outside it, which have no job.
-    omitted_images: IntArray = field(default_factory=_create_empty_column)
+    cone: Cone | None = None  # `[sky] cone`. Only the patches that overlap it, and their inputs, have jobs.
 
     @property
     def exposure_count(self) -> int:
@@ -114,11 +112,11 @@ class _StoredPlan(StoredArray):
     patch_bands: Annotated[CompressedIntegers | None, AddedIn(5)] = None
     exposure_blocks: Annotated[CompressedIntegers | None, AddedIn(5)] = None
     cone: Annotated[Cone | None, AddedIn(5)] = None
-    omitted_images: Annotated[CompressedIntegers | None, AddedIn(5)] = None
+    omitted_detectors: Annotated[bytes | None, AddedIn(5)] = None  # Deflated.
 
 
 def encode_plan(plan: Plan) -> bytes:
-    exposures = plan.exposures
+    exposures, omitted = plan.exposures, plan.exposures.omitted_detectors
     has_integer_ids = exposures.ids.dtype.kind == "i"
     stored = _StoredPlan(
         graph=plan.graph,
@@ -150,7 +148,7 @@ def encode_plan(plan: Plan) -> bytes:
         patch_bands=_compress_optional_column(plan.patch_bands),
         exposure_blocks=_compress_optional_column(plan.exposure_blocks),
         cone=plan.cone,
-        omitted_images=_compress_optional_column(plan.omitted_images),
+        omitted_detectors=None if omitted is None else zlib.compress(omitted.tobytes()),
     )
     header = _HEADER.pack(_MAGIC, _VERSION, len(exposures))
     pointings = np.array([exposures.ra, exposures.dec, exposures.rotation], "<i4")
@@ -180,6 +178,7 @@ def decode_plan(data: bytes) -> Plan:
 
 def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
     ra, dec, rotation = np.frombuffer(pointings, "<i4").reshape(3, -1)
+    omitted = stored.omitted_detectors
     exposures = Exposures(
         ids=_restore_ids(stored),
         ra=ra,
@@ -191,6 +190,9 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
         site_codes=None if stored.site_codes is None else decompress_codes(stored.site_codes),
         site_sets=tuple(stored.graph.site_sets),
         detector_codes=None if stored.detector_codes is None else decompress_codes(stored.detector_codes),
+        omitted_detectors=np.frombuffer(zlib.decompress(omitted), np.uint8).reshape(len(ra), -1)
+        if omitted
+        else None,
     )
     corners = np.frombuffer(stored.detector_corners, "<f4").reshape(-1, 4, 2)
     return Plan(
@@ -214,7 +216,6 @@ def _restore_plan(stored: _StoredPlan, pointings: memoryview) -> Plan:
         patch_bands=_restore_optional_column(stored.patch_bands),
         exposure_blocks=_restore_optional_column(stored.exposure_blocks),
         cone=stored.cone,
-        omitted_images=_restore_optional_column(stored.omitted_images),
         rows=ExposureRows(
             stored.row_names,
             stored.rows_per_exposure,

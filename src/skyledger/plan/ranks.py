@@ -135,6 +135,7 @@ class _RankCounter:
             # The shard at an image's centre is always one of its readers.
             cells = compute_cells(*convert_to_ra_dec(centers), shards.max_order)
             is_candidate = self._is_reader.take(self._shard_starts.searchsorted(cells, side="right") - 1)
+            is_candidate |= self._plan.cone is not None  # Unless the cone has no patch there.
             self._count_projections(indexes[row[is_candidate]], detector[is_candidate])
 
     def _count_estimates(self, estimates: BoxEstimates, indexes: IntArray) -> BoolArray:

@@ -51,6 +51,18 @@ class ExposureRows:
         offsets, data = np.cumsum([0, *map(len, parts)]), np.concatenate([self.data[:0], *parts])
         return ExposureRows(self.names, 1, offsets, data), chunk_indexes * _CHUNK_ROWS + rows % _CHUNK_ROWS
 
+    def keep_exposures(self, exposure_index: IntArray) -> "ExposureRows":
+        """Return a table of only these ascending exposures."""
+        if not self.names:
+            return self
+        rows = self._locate_rows(exposure_index[:, None], np.arange(self.rows_per_exposure))
+        chunks, indexes = np.unique(rows // _CHUNK_ROWS, return_inverse=True)
+        columns: dict[str, list[Any]] = {name: [] for name in self.names}
+        for chunk in chunks.tolist():
+            for name, values in self._decode_chunk(chunk).items():
+                columns[name] += values
+        return compress_rows(columns, indexes.reshape(rows.shape) * _CHUNK_ROWS + rows % _CHUNK_ROWS)
+
     def _locate_rows(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
         return exposure_index.astype(np.int64) * self.rows_per_exposure + detector % self.rows_per_exposure
 

@@ -124,11 +124,12 @@ class _Scanner:
         camera, order, band_count = self.camera, self.extent_order, len(exposures.band_names)
         band_codes = np.repeat(exposures.band_codes[indexes].astype(np.uint8), camera.detector_count)
         mask_type = np.min_scalar_type((1 << band_count) - 1)
-        is_unknown = np.ones(len(band_codes), np.bool_)
+        is_unknown = has_job = exposures.has_jobs(indexes[:, None], np.arange(camera.detector_count)).ravel()
         known_bands = np.zeros(len(band_codes), mask_type)
         if camera.detector_count >= _MIN_ESTIMATED_DETECTORS:
             keys = BoxEstimator(camera).find_box_keys(exposures.compute_axes(indexes), order).ravel()
-            is_unknown = keys == UNKNOWN_BOX_KEY
+            keys[~has_job] = UNKNOWN_BOX_KEY
+            is_unknown = (keys == UNKNOWN_BOX_KEY) & has_job
             distinct, labels = factorize_values(keys)
             first = int(distinct[0] == UNKNOWN_BOX_KEY)
             extents: list[Extent] = list(zip(unpack_box_keys(distinct[first:], order).tolist()))
@@ -141,7 +142,7 @@ class _Scanner:
             known_bands[images] = self._find_complete_bands(extents).take(labels)
             yield _count_extents(extents, np.bincount(labels), site_code)
         key_type = np.int32 if band_count * FACE_COUNT << 2 * self.patch_order < 1 << 31 else np.int64
-        for images, footprints in project_images(known_bands >> band_codes & 1 == 0, None):
+        for images, footprints in project_images((known_bands >> band_codes & 1 == 0) & has_job, None):
             for face in footprints.quads:
                 rows, patches = footprints.find_overlaps(self.patch_order, window_cell=face, window_order=0)
                 keys = patches.astype(key_type)  # int32 sorts faster.

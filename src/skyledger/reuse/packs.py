@@ -111,11 +111,11 @@ class PackAdopter:
         copies = {index: self._copies[index] for index in present if index in self._copies}
         packs = [copies[index].pack if index in copies else self._source.packs[index] for index in present]
         schema_ids, string_ids = [], []
-        if "patch" in table.column_names:
+        if "catalog_row_count" in table.column_names:
             has_leaf = convert_to_numpy(table["catalog_row_count"], np.int64)[pairs.other_jobs] > 0
             ids = convert_to_numpy(table["catalog_schema_id"], np.int64)[pairs.other_jobs[has_leaf]]
             schema_ids = sort_unique(ids).tolist()
-        elif not pa.types.is_integer(table["exposure_id"].type):
+        if "exposure_id" in table.column_names and not pa.types.is_integer(table["exposure_id"].type):
             string_ids = [""]  # Gives the placeholder rows the source's column type.
         uses = (
             group_by_use(self._source, pairs, self._stores.site, self._stage)[0]

@@ -18,6 +18,8 @@ from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, sort_unique
 from skyledger.plan.coverage import compute_image_corners, convert_to_vectors, measure_nearest_distances
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
+from skyledger.plan.plan import Plan
+from skyledger.plan.search import compute_separations
 from skyledger.plan.shards import Shards
 from skyledger.protocol.release import RowComparison, RowComparisonRequest
 from skyledger.release.accepted import read_manifests
@@ -217,6 +219,8 @@ class _TableComparison:
                 is_read = np.isin(images, owner_images)
                 points = convert_cells_to_vectors(rows.cells[group])
                 distances[group] = unread = measure_nearest_distances(points, corners[:, :, ~is_read])
+                if job is None and _is_outside_cone(plan, owner):
+                    fates[group[unread <= MAX_POINTING_ERROR_DEG]] = Fate.OUTSIDE_CONE
                 if table is not None and job is not None:
                     read = measure_nearest_distances(points, corners[:, :, is_read])
                     is_disputed = (read == 0) & (fates[group] == _UNMATCHED)
@@ -230,6 +234,14 @@ class _TableComparison:
                     if ((unread > MAX_POINTING_ERROR_DEG) & (read <= unread)).any():
                         patches.add(patch)
         return patches
+
+
+def _is_outside_cone(plan: Plan, patch: int) -> bool:
+    if (cone := plan.cone) is None:
+        return False
+    return bool(
+        compute_separations(*compute_centers(patch, plan.patch_order), cone.ra, cone.dec) > cone.radius_deg
+    )
 
 
 def _choose_fates(fates: IntArray, read: FloatArray, unread: FloatArray, is_expected: BoolArray) -> IntArray:

@@ -25,6 +25,7 @@ class Fate(enum.IntEnum):
     UNPLANNED = 9  # The owner has no job.
     DISTANT = 10  # Beyond the reach of the job's images, and the owner has no job.
     REMOTE = 11  # The owner's shard is too far away to be compared.
+    OUTSIDE_CONE = 12  # On one of the job's images, but the owner lies outside `[sky] cone`.
 
 
 JOB_DTYPE = np.dtype(  # For every job. `position_digest` and `dropped_count` are 0 if unknown.

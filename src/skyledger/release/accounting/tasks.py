@@ -51,7 +51,10 @@ async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Pla
 
     async def account_for_stage(stage: Stage, tables: list[str]) -> list[TableResult]:
         if stage.gathers and pipeline.get_stage(stage.gathers).dimension is Dimension.DETECTOR:
-            return [totals.account_for_gathered_rows(stage, table, has_cone=False) for table in tables]
+            return [
+                totals.account_for_gathered_rows(stage, table, has_cone=plan.cone is not None)
+                for table in tables
+            ]
         replies: list[list[RowComparison]] = []
         await run_store_tasks(
             stores,

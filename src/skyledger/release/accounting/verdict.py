@@ -34,7 +34,7 @@ MAX_LISTED_PATCHES = 5
 
 _MATCHED = [Fate.COPIED, Fate.REMEASURED, Fate.DOUBTFUL_MATCH]
 _UNCONFIRMED = [Fate.OMITTED, Fate.DECLINED, Fate.DOUBTFUL]
-_OUTSIDE_SURVEY = [Fate.UNPLANNED, Fate.DISTANT]
+_OUTSIDE_SURVEY = [Fate.UNPLANNED, Fate.DISTANT, Fate.OUTSIDE_CONE]
 _NEAR_UNREAD_IMAGE = [Fate.DOUBTFUL, Fate.DOUBTFUL_MATCH, Fate.UNREAD, Fate.UNPLANNED]
 
 
@@ -55,7 +55,7 @@ class TableVerdict:
 
         is_list = self._find_list_jobs()
         is_anchored = is_list | (jobs["row_count"] > 0)
-        is_anchored |= counts[:, [*_MATCHED, Fate.EXCLUDED, Fate.OMITTED]].any(axis=1)
+        is_anchored |= counts[:, [*_MATCHED, Fate.EXCLUDED, Fate.OMITTED, Fate.OUTSIDE_CONE]].any(axis=1)
         # Jobs with nothing to show that their positions are right, and enough rows to expect it.
         is_suspect = jobs["has_sample"] & (jobs["dropped_count"] > MAX_STRAY_ROWS)
         is_suspect &= jobs["position_digest"] != 0  # A dependent table only counts its unmatched rows.

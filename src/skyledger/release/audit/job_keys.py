@@ -28,7 +28,16 @@ def describe_stage_keys(plan: Plan, stage: Stage) -> tuple[int, int, str]:
     """Return the number of jobs that `stage` must have, their hash, and what they stand for."""
     if stage.dimension is Dimension.DETECTOR:
         counts = plan.exposure_count, plan.camera.detector_count
-        return counts[0] * counts[1], 0, "{} exposures x {} detectors".format(*counts)
+        omitted, image_count = plan.exposures.list_omitted_images(counts[1]), counts[0] * counts[1]
+        job_count = image_count - len(omitted)
+        key_hash = (
+            _hash_multiset(np.arange(job_count, image_count)) - _hash_multiset(omitted)
+        ) % HASH_MODULUS
+        return (
+            job_count,
+            key_hash,
+            "{} exposures x {} detectors".format(*counts) + " in sky.cone" * bool(plan.cone),
+        )
     keys = JobKeys(1)
     if stage.dimension is Dimension.EXPOSURE:
         keys = JobKeys(len(rows := sort_unique(plan.exposures.first_rows.copy())), rows)

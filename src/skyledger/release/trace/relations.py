@@ -32,9 +32,7 @@ class JobRelations:
             indexes = np.repeat(np.arange(len(images)), list(map(len, overlaps)))
             patches = np.array([patch for item in overlaps for patch in item], np.int64)
             band_code = bands[images.exposure_index[indexes]] if dimension is Dimension.PATCH_BAND else None
-            planned = np.flatnonzero(np.isin(patches, self._plan.patches))
-            related = JobKeys(len(patches), patch=patches, band_code=band_code)
-            return rows[indexes[planned]], related.select_rows(planned)
+            return rows[indexes], JobKeys(len(patches), patch=patches, band_code=band_code)
         if dimension is Dimension.PATCH or (dimension.has_patch and keys.band_code is not None):
             band_code = None if dimension is Dimension.PATCH else keys.band_code
             return np.arange(len(keys)), JobKeys(len(keys), patch=keys.patch, band_code=band_code)
@@ -54,7 +52,9 @@ class JobRelations:
         """Return these `rows` of all jobs of a stage, in the order of their keys."""
         plan = self._plan
         if dimension is Dimension.DETECTOR:
-            return JobKeys(len(rows), *np.divmod(rows, plan.camera.detector_count))
+            omitted = plan.exposures.list_omitted_images(plan.camera.detector_count)
+            images = rows + (omitted - np.arange(len(omitted))).searchsorted(rows, "right")
+            return JobKeys(len(rows), *np.divmod(images, plan.camera.detector_count))
         if dimension is Dimension.SURVEY:
             return JobKeys(len(rows))
         if dimension is Dimension.EXPOSURE:
@@ -69,8 +69,9 @@ class JobRelations:
         assert keys.exposure_index is not None
         detector_count, starts = self._plan.camera.detector_count, keys.exposure_index.astype(np.int64)
         stops = self._plan.exposures.first_rows.searchsorted(starts, "right")
-        rows, images = expand_ranges(starts * detector_count, (stops - starts) * detector_count)
-        return rows, JobKeys(len(images), *np.divmod(images, detector_count))
+        rows, indexes = expand_ranges(starts, stops - starts)
+        positions, detector = self._plan.exposures.list_images(indexes, detector_count)
+        return rows[positions], JobKeys(len(positions), indexes[positions], detector)
 
     def _convert_images(self, images: JobKeys, dimension: Dimension) -> JobKeys:
         if dimension is Dimension.DETECTOR:
