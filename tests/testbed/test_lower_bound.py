@@ -43,6 +43,8 @@ def load_faults(tmp_path, *faults: str, text: str = SCENARIO):
         (('at_s = 100; action = "kill_site"; site = "lyra"; duration_s = 20',), 220),
         (('at_s = 120; action = "destroy_site"; site = "northmoor"',), 245),
         (('at_s = 0; action = "kill"; role = "worker"; count = 2; site = "lyra"; duration_s = 10',), 222),
+        (('at_s = 50; action = "add_site"; site = "northmoor"',), 230),
+        (('at_s = 120; action = "retire_site"; site = "northmoor"',), 245),
         # The fit ends after 10 + 8 + 20 s, and the smallest site is away for 32 s more.
         ((f"{KILL_OWNER}; duration_s = 60",), 241.2),
         ((f"{KILL_OWNER}; duration_s = 3",), 233),

@@ -68,7 +68,7 @@ def test_invalid_table_names_the_key(tmp_path, tables, expected_message):
         ('action = "kill"; at_s = 1', "requires the key role"),
         ('action = "kill"; at_s = 1; role = "registry_follower"; count = 3', ".count = 3"),
         ('action = "pause"; at_s = 1; role = "store"; reboot = true', "does not accept the key reboot"),
-        ('action = "destroy_site"; at_s = 1; duration_s = 5', "does not accept the key duration_s"),
+        ('action = "add_site"; at_s = 1; duration_s = 5', "does not accept the key duration_s"),
         ('action = "limit_link"; at_s = 1; peer = "westhaven"', "requires the key mbit_s"),
         ('action = "cut_link"; at_s = 1; peer = "lyra"', "must differ from site"),
         ('action = "cut_link"; at_s = 1; peer = "vega"', ".peer: 'vega'"),

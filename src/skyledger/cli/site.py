@@ -1,6 +1,5 @@
 """`skyledger site drain`, `fence` and `resume`."""
 
-import asyncio
 from typing import Annotated
 
 import msgspec
@@ -16,12 +15,12 @@ from skyledger.cli.common import (
     print_json,
     run_as_operator,
 )
-from skyledger.cli.status import WATCH_INTERVAL_S, describe_site_state
+from skyledger.cli.status import describe_site_state
 from skyledger.client.operator import OperatorClient
+from skyledger.client.sites import wait_until_drained
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.protocol.control import DrainSite, FenceSite, ResumeSite
 from skyledger.protocol.operator import PREVIEW_FENCE, FenceCost, SiteStatus
-from skyledger.system.errors import SkyledgerError
 
 TargetArgument = Annotated[str, typer.Argument(metavar="SITE")]
 
@@ -38,7 +37,11 @@ def drain_site(
 
     async def commit_drain(client: OperatorClient) -> SiteStatus:
         await client.commit_action(None, DrainSite(target), reason)
-        return await _wait_until_drained(client) if wait else (await client.get_status()).sites[target]
+        return (
+            await wait_until_drained(client, print_diagnostic)
+            if wait
+            else (await client.get_status()).sites[target]
+        )
 
     _print_site(target, run_as_operator(cluster_path, site or target, commit_drain), as_json=as_json)
 
@@ -100,26 +103,6 @@ def resume_site(
         )
     if status.fenced:
         print_diagnostic(f"warning: {target} stays fenced for its silence until it rejoins by itself")
-
-
-async def _wait_until_drained(client: OperatorClient) -> SiteStatus:
-    reported_blockers: tuple[str, ...] = ()
-    while True:
-        status = await client.get_status()
-        site = status.sites[client.site]
-        if site.drain is None:
-            raise SkyledgerError(f"an operator resumed {client.site} before it was drained")
-        if site.drain == "drained":
-            return site
-        if status.state == "blocked" and site.failed_job_count:
-            raise SkyledgerError(
-                f"{client.site} is still draining: {site.failed_job_count:,} failed job(s) prevent the "
-                "acceptance of their blocks; retry or exclude them (see `skyledger jobs failed`)"
-            )
-        if site.drain_blockers != reported_blockers:
-            reported_blockers = site.drain_blockers
-            print_diagnostic(f"draining {client.site}: {'; '.join(reported_blockers)}")
-        await asyncio.sleep(WATCH_INTERVAL_S)
 
 
 def _print_site(name: str, site: SiteStatus, *, as_json: bool) -> None:

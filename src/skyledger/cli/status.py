@@ -187,6 +187,8 @@ def _format_percentage(count: int, total_count: int) -> str:
 
 
 def describe_site_state(site: SiteStatus) -> str:
+    if site.membership != "member":
+        return site.membership
     contact = f"stale {site.age_s:.0f} s" if site.stale else "live"
     stores = "too few stores" * (not site.stale and not site.has_enough_stores)
     return ", ".join(

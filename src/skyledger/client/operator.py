@@ -89,6 +89,10 @@ class OperatorClient:
             site: LeaderClient(network, cluster.list_nodes(site, Role.REGISTRY)) for site in cluster.sites
         }
 
+    @property
+    def network(self) -> Network:
+        return self._network
+
     @cached_property
     def stores(self) -> "StoreClient":
         from skyledger.store.client import StoreClient

@@ -23,6 +23,9 @@ REGISTRY_NODE_COUNTS = (3, 5)
 MIN_PACK_COPIES = 2
 LOCAL_HOST_ALIASES = frozenset({"localhost", "127.0.0.1", "::1"})
 MAX_INCARNATION = (1 << 15) - 1  # An incarnation must fit in a Raft nonce.
+# A site's incarnation starts those of its registry nodes at a multiple of this, above their earlier ones.
+NODE_INCARNATIONS_PER_SITE = 256
+MAX_SITE_INCARNATION = MAX_INCARNATION // NODE_INCARNATIONS_PER_SITE
 
 LinkCap = Annotated[float, msgspec.Meta(ge=1, le=1e9)]  # Mbit/s
 Incarnation = Annotated[int, msgspec.Meta(ge=0, le=MAX_INCARNATION)]
@@ -73,6 +76,8 @@ class SiteConfig(Section, frozen=True, omit_defaults=True):
     workers: tuple[WorkerGroup, ...] = ()
     dashboard: DashboardConfig | None = None
     storage: str | None = None  # A file:// or s3:// URL. Default: the stores' own disks.
+    # 0 forms with the cluster. `site add` and `site rebuild` raise it (R25).
+    incarnation: Annotated[int, msgspec.Meta(ge=0, le=MAX_SITE_INCARNATION)] = 0
 
     @property
     def uses_s3(self) -> bool:
@@ -164,7 +169,10 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
         return len({host.lower() for host in self.list_hosts()} - LOCAL_HOST_ALIASES) > 1
 
     def get_incarnation(self, name: str) -> int:
-        return self.incarnations.get(name, 0)
+        """R25.3: a rebuilt site's registry nodes exclude the old machines, as replacements do (R12.6)."""
+        node = self.nodes.get(name)
+        site_incarnation = self.sites[node.site].incarnation if node and node.role == Role.REGISTRY else 0
+        return max(self.incarnations.get(name, 0), site_incarnation * NODE_INCARNATIONS_PER_SITE)
 
     def get_pack_copies(self, site: str) -> int:
         config = self.sites[site]

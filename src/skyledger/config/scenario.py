@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta
 
 from skyledger.config.campaign import SCENARIO_KEYS, CampaignConfig, load_campaign
-from skyledger.config.cluster import MAX_SITE_COUNT, MIN_PACK_COPIES, Role
+from skyledger.config.cluster import LEDGER_SITE_COUNT, MAX_SITE_COUNT, MIN_PACK_COPIES, Role
 from skyledger.config.loading import convert_document, read_toml
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.schema import Fraction, PositiveInt, PositiveSeconds, Seconds, Section
@@ -39,6 +39,8 @@ class Action(enum.StrEnum):
     HANG_DISK = "hang_disk"
     ISOLATE_NODE = "isolate_node"
     CHURN_WORKERS = "churn_workers"
+    ADD_SITE = "add_site"
+    RETIRE_SITE = "retire_site"
 
 
 class FaultRole(enum.StrEnum):
@@ -64,7 +66,9 @@ _ACTION_KEYS = {
     Action.LIMIT_LINK: _ActionKeys(("peer", "mbit_s"), ("duration_s",)),
     Action.RESET_LINK: _ActionKeys(("peer", "every_s"), ("duration_s",)),
     Action.KILL_SITE: _ActionKeys((), ("duration_s",)),
-    Action.DESTROY_SITE: _ActionKeys((), ()),
+    Action.DESTROY_SITE: _ActionKeys((), ("duration_s",)),
+    Action.ADD_SITE: _ActionKeys((), ()),
+    Action.RETIRE_SITE: _ActionKeys((), ()),
     Action.KILL: _ActionKeys(("role",), ("duration_s", "count", "reboot")),
     Action.PAUSE: _NODE_KEYS,
     Action.REPLACE_NODE: _NODE_KEYS,
@@ -115,6 +119,8 @@ class Fault(Section, frozen=True):
             raise ValueError("set exactly one of at_progress, at_s, at_event and at_stage")
         if self.delay_s and self.at_stage is None:
             raise ValueError("delay_s requires the key at_stage")
+        if self.hits_owner and self.action in (Action.ADD_SITE, Action.RETIRE_SITE):
+            raise ValueError(f'action = "{self.action}" does not accept site = "{OWNER_SITE}"')
         if self.hits_owner and self.peer is not None:
             raise ValueError(f'site = "{OWNER_SITE}" does not accept the key peer, which may be that site')
         required, optional = _ACTION_KEYS[self.action]
@@ -191,6 +197,10 @@ class Scenario(Section, frozen=True):
             raise ValueError("testbed.workers must give at least one site a worker")
         for index, fault in enumerate(self.faults):
             self._check_fault(f"faults[{index}]", fault)
+        if not self.voting_sites:
+            raise ValueError("faults: one site must be neither added nor retired, to hold the ledger")
+        if len(self.sites) - len(self.list_sites_with(Action.RETIRE_SITE)) < min(2, len(self.sites)):
+            raise ValueError('faults: "retire_site" must leave two sites to hold every file')
 
     @property
     def sites(self) -> list[str]:
@@ -200,6 +210,20 @@ class Scenario(Section, frozen=True):
     def slot_count(self) -> int:
         worker_count = sum(self.testbed.count_nodes(site, Role.WORKER) for site in self.sites)
         return worker_count * self.testbed.slots_per_worker
+
+    @property
+    def voting_sites(self) -> tuple[str, ...]:
+        """The first three sites that are neither added nor retired, or the first if there are fewer."""
+        changing_sites = self.list_sites_with(Action.ADD_SITE) + self.list_sites_with(Action.RETIRE_SITE)
+        sites = tuple(site for site in self.sites if site not in changing_sites)
+        return sites[: LEDGER_SITE_COUNT if len(sites) >= LEDGER_SITE_COUNT else 1]
+
+    @property
+    def initial_sites(self) -> list[str]:
+        return [site for site in self.sites if site not in self.list_sites_with(Action.ADD_SITE)]
+
+    def list_sites_with(self, action: Action) -> list[str]:
+        return list(dict.fromkeys(fault.site for fault in self.faults if fault.action == action))
 
     def list_target_sites(self, fault: Fault) -> list[str]:
         """Return the sites that `fault` may hit. Only one with workers can start a job."""
@@ -223,6 +247,11 @@ class Scenario(Section, frozen=True):
 
     def _check_target(self, key: str, fault: Fault) -> None:
         self._check_site(f"{key}.site", fault.site)
+        is_rebuild = fault.action == Action.DESTROY_SITE and fault.duration_s is not None
+        if is_rebuild and self.voting_sites == (fault.site,):
+            raise ValueError(
+                f"{key}.duration_s: {fault.site} is the only voting site, so it cannot be rebuilt"
+            )
         if fault.peer is not None:
             self._check_site(f"{key}.peer", fault.peer)
         worker_count = self.testbed.count_nodes(fault.site, Role.WORKER)

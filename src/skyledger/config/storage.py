@@ -29,3 +29,8 @@ def parse_storage_url(url: str) -> StorageLocation:
         'expected "file:///ABSOLUTE/PATH" or "s3://BUCKET/PREFIX"; '
         "the endpoint and the credentials of S3 come from the AWS_* variables"
     )
+
+
+def format_site_prefix(cluster_id: str, site: str, site_incarnation: int) -> str:
+    """Each incarnation has its own directory, so that a rebuilt site's old stores change no new file."""
+    return f"{cluster_id}/{site}" + (f".{site_incarnation}" if site_incarnation else "")

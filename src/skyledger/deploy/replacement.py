@@ -3,7 +3,8 @@
 import asyncio
 import os
 import tempfile
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -76,12 +77,18 @@ async def choose_incarnation(network: Network, cluster: ClusterConfig, name: str
 
 
 def write_replacement(cluster_path: Path, node: Node, address: str, incarnation: int) -> None:
-    """Edit the cluster file atomically, and keep its owner, its comments and the other nodes' indexes."""
+    """Keep the other nodes' indexes."""
+    with edit_cluster_file(cluster_path) as document:
+        if address != node.address:
+            _set_address(document, node, address)
+        document.setdefault("incarnations", {})[node.name] = incarnation
+
+
+@contextmanager
+def edit_cluster_file(cluster_path: Path) -> Iterator[Any]:
+    """Yield the TOML document, and write it back atomically, with its owner and its comments."""
     path = cluster_path.resolve()
-    document: Any = tomlkit.parse(path.read_text(encoding="utf-8-sig"))
-    if address != node.address:
-        _set_address(document, node, address)
-    document.setdefault("incarnations", {})[node.name] = incarnation
+    yield (document := tomlkit.parse(path.read_text(encoding="utf-8-sig")))
     try:
         # A random name cannot be that of a user's file, such as cluster.toml.new.
         with tempfile.TemporaryDirectory(dir=path.parent) as directory:

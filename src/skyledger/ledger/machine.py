@@ -1,10 +1,10 @@
 """The ledger's replicated state machine. Every command is safe to repeat."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from skyledger.ledger import actions, repeats, rules, succession
+from skyledger.ledger import actions, membership, repeats, rules, succession
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.history import LedgerHistory
 from skyledger.ledger.state import Ledger
@@ -13,16 +13,19 @@ from skyledger.protocol.codec import Codec, read_version
 from skyledger.protocol.control import AuditRecord, CommitAction
 from skyledger.protocol.ledger import (
     AddHolder,
+    ChangeSite,
     Checkpoint,
     CreateCampaign,
     Decision,
     DropRepeatedPacks,
     FixCatalogSchema,
+    FormSite,
     LedgerDelta,
     Proposal,
     Publish,
     Reassign,
     Rejoin,
+    UpgradeCluster,
 )
 from skyledger.protocol.records import BlockRecord, MoveReason, OwnershipEvent
 from skyledger.system.version import INITIAL_CLUSTER_VERSION
@@ -37,6 +40,11 @@ class _RefusalError(Exception):
     def __init__(self, reason: str, blocks: Sequence[int] = ()) -> None:
         super().__init__(reason)
         self.blocks = tuple(blocks)
+
+
+def _raise_refusal(refusal: str | None) -> None:
+    if refusal:
+        raise _RefusalError(refusal)
 
 
 def _refuse_if_abandoned(campaign: Campaign) -> None:
@@ -90,7 +98,9 @@ class LedgerMachine:
     def _decide_proposal(self, index: int, proposal: Proposal) -> Decision:
         """The first decision on an operator's request is final, because a delayed copy may follow a retry."""
         command, refusals = proposal.command, self._request_refusals
-        request_id = command.request_id if isinstance(command, CommitAction | CreateCampaign) else b""
+        request_id = (
+            command.request_id if isinstance(command, CommitAction | CreateCampaign | ChangeSite) else b""
+        )
         if request_id in refusals:
             return Decision(index, refusals[request_id])
         try:
@@ -105,7 +115,14 @@ class LedgerMachine:
         return decision
 
     def _execute_proposal(self, proposal: Proposal) -> None:
-        match command := proposal.command:
+        command = proposal.command
+        if not isinstance(command, ChangeSite | UpgradeCluster):  # An operator sends these, not a registry.
+            _raise_refusal(membership.find_proposer_refusal(self.ledger.site_modes, proposal))
+        match command:
+            case ChangeSite():
+                self._change_site(proposal, command)
+            case FormSite(token):
+                _raise_refusal(membership.record_formation(self.ledger, proposal.site, token))
             case CreateCampaign():
                 self._create_campaign(proposal, command)
             case Checkpoint():
@@ -142,6 +159,17 @@ class LedgerMachine:
             sites = sites | {site} if is_set else sites - {site}
             self.ledger.site_modes = replace(self.ledger.site_modes, **{mode: tuple(sorted(sites))})
 
+    def _change_site(self, proposal: Proposal, command: ChangeSite) -> None:
+        if not membership.is_applied(self.ledger.site_modes, change := command.change):
+            _raise_refusal(membership.find_refusal(self.ledger, change))
+            record = AuditRecord(proposal.time, proposal.site, command.operator, command.reason, change)
+            membership.apply_change(self.ledger, record, change)
+
+    def _refuse_if_retired(self, sites: Iterable[str]) -> None:
+        for site in sorted(set(sites)):
+            if self.ledger.site_modes.get_record(site).is_retired:
+                raise _RefusalError(f"site {site} is retired; `skyledger site add {site}` returns it")
+
     def _create_campaign(self, proposal: Proposal, command: CreateCampaign) -> None:
         spec, latest = command.spec, self.ledger.latest_campaign
         if existing := self.ledger.campaigns.get(spec.name):
@@ -156,6 +184,7 @@ class LedgerMachine:
             ):
                 raise _RefusalError(f"name: campaign {spec.name!r} exists with another plan or policy")
             return
+        self._refuse_if_retired(command.owners)
         if refusal := succession.find_creation_refusal(self.ledger, command):
             raise _RefusalError(refusal)
         if latest is not None and not latest.is_closed:
@@ -180,7 +209,10 @@ class LedgerMachine:
         fenced_sites = (
             self.ledger.site_modes.all_fenced if self._entry_version > 4 else ()
         )  # As first applied.
-        if offending_blocks := rules.find_offending_blocks(campaign, site, checkpoint, fenced_sites):
+        offending_blocks = rules.find_offending_blocks(
+            campaign, site, checkpoint, fenced_sites
+        ) or membership.list_void_receipts(self.ledger.site_modes, campaign, site, command.blocks)
+        if offending_blocks:
             refused_count = campaign.header.refused_checkpoint_count + 1
             campaign.header = replace(campaign.header, refused_checkpoint_count=refused_count)
             raise _RefusalError(
@@ -245,6 +277,8 @@ class LedgerMachine:
             return
         if record.action == control.Prune() and (campaign.is_pruned or campaign.is_cancelled):
             return
+        if isinstance(record.action, control.SiteAction):
+            self._refuse_if_retired([record.action.site])
         if refusal := actions.find_refusal(self.ledger, campaign, record):
             raise _RefusalError(refusal)
         if command.aborts_supersession and not campaign.awaits_supersession:

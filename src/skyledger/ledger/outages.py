@@ -9,6 +9,7 @@ from skyledger.ledger.replicas import Reports, find_underreplicated_blocks
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.operator import FenceCost, SiteStatus
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.records import REQUIRED_SITE_COUNT
 from skyledger.protocol.sites import SiteReport
 
 Sites = Mapping[str, SiteStatus]
@@ -60,8 +61,13 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
             )
         if immovable and not (report.is_quiescent or has_no_workers):
             yield "jobs that only this site can run may still be running"
+    # An unavailable site cannot confirm its copies. Once `site` is switched off, that no longer matters.
+    excluded_sites = {site} if sites[site].stale else sites.keys() - list_available_sites(sites)
     if block_count := sum(
-        len(find_underreplicated_blocks(each, [site], reports) & each.held_blocks[site])
+        len(
+            find_underreplicated_blocks(each, excluded_sites, reports, REQUIRED_SITE_COUNT)
+            & each.held_blocks[site]
+        )
         for each in ledger.campaigns.values()
     ):
         yield f"{block_count:,} accepted block(s) are not yet at two other sites"

@@ -2,25 +2,33 @@
 
 import asyncio
 import contextlib
+import time
 
 from msgspec.structs import replace
 
-from skyledger.config.cluster import ClusterConfig
+from skyledger.config.cluster import MAX_SITE_INCARNATION, ClusterConfig
+from skyledger.ledger import membership
+from skyledger.ledger.actions import MAX_TEXT_LENGTH
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.ledger.upgrade import ClusterUpgrader
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.protocol.control import CommitAction, SiteAction
+from skyledger.protocol.control import CommitAction, RebuildSite, SiteAction
 from skyledger.protocol.ledger import (
+    CHECK_SITE_CHANGE,
+    COMMIT_SITE_CHANGE,
     CONFIRM_POSITION,
     PROPOSE_COMMAND,
     READ_CHANGES,
     READ_SEQUENCE,
+    READ_SITE_MODES,
+    ChangeSite,
     CreateCampaign,
     Decision,
     HistoryPosition,
     LedgerChanges,
     Proposal,
     Reassign,
+    SiteModes,
 )
 from skyledger.raft.group import RaftGroup
 
@@ -40,6 +48,9 @@ class LedgerServer:
         network.register_handler(READ_SEQUENCE, self._read_sequence)
         network.register_handler(CONFIRM_POSITION, self._confirm_position)
         network.register_handler(READ_CHANGES, self._read_changes)
+        network.register_handler(READ_SITE_MODES, self._read_site_modes)
+        network.register_handler(CHECK_SITE_CHANGE, self._check_site_change)
+        network.register_handler(COMMIT_SITE_CHANGE, self._commit_site_change)
         machine.on_upgrade = lambda version: network.validator.update_hello(cluster_version=version)
         ClusterUpgrader(cluster, network, group, machine).register_handlers()
 
@@ -58,6 +69,8 @@ class LedgerServer:
         if proposal.site != caller.site:
             raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} cannot propose as site {proposal.site}")
         match proposal.command:
+            case ChangeSite():
+                raise RpcError(ErrorCode.FORBIDDEN, "only an operator may add, rebuild or retire a site")
             case CreateCampaign(owners=owners):
                 self._check_sites(owners)
             case Reassign(moves=moves):
@@ -67,8 +80,46 @@ class LedgerServer:
                     raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} cannot act as {record.site}")
                 if isinstance(record.action, SiteAction):
                     self._check_sites([record.action.site])
+        return await self._append_proposal(proposal)
+
+    async def _append_proposal(self, proposal: Proposal) -> Decision:
         proposal = replace(proposal, leader_token=self._group.leader_token)
         return await self._group.propose(PROPOSAL_CODEC.encode(proposal, self._machine.cluster_version))
+
+    async def _read_site_modes(self, _caller: Identity, _request: None) -> SiteModes:
+        await self._group.confirm_leadership()
+        return self._machine.ledger.site_modes
+
+    async def _check_site_change(self, _caller: Identity, command: ChangeSite) -> None:
+        await self._group.confirm_leadership()
+        self._validate_site_change(command)
+        ledger, change = self._machine.ledger, command.change
+        if not membership.is_applied(ledger.site_modes, change) and (
+            refusal := membership.find_refusal(ledger, change)
+        ):
+            raise RpcError(ErrorCode.INVALID, refusal)
+
+    async def _commit_site_change(self, caller: Identity, command: ChangeSite) -> None:
+        await self._group.confirm_leadership()  # A proposal without a quorum could take effect much later.
+        self._validate_site_change(command)
+        if refusal := (await self._append_proposal(Proposal(caller.site, time.time(), command))).refusal:
+            raise RpcError(ErrorCode.INVALID, refusal)
+
+    def _validate_site_change(self, command: ChangeSite) -> None:
+        """The conditions that depend on the cluster file, which no entry may read when it is applied."""
+        change, voting_sites = command.change, self._cluster.voting_sites
+        self._check_sites([change.site])
+        if change.site in voting_sites and not isinstance(change, RebuildSite):
+            problem = f"{change.site} is one of ledger_sites, which are fixed; it can only be rebuilt"
+        elif voting_sites == (change.site,):
+            problem = f"{change.site} holds the only copies of the ledger; restore it from a backup instead"
+        elif change.incarnation > MAX_SITE_INCARNATION:
+            problem = f"incarnation {change.incarnation} of {change.site} exceeds {MAX_SITE_INCARNATION}"
+        elif max(len(command.operator), len(command.reason)) > MAX_TEXT_LENGTH:
+            problem = f"reason and operator may have at most {MAX_TEXT_LENGTH} characters"
+        else:
+            return
+        raise RpcError(ErrorCode.INVALID, problem)
 
     async def _read_sequence(self, _caller: Identity, _request: None) -> int:
         await self._group.confirm_leadership()

@@ -29,6 +29,11 @@ class Ledger:
         """The only campaign that can be open."""
         return next(reversed(self.campaigns.values()), None)
 
+    def list_known_sites(self) -> set[str]:
+        """Return the sites that own a block of any campaign, or are drained."""
+        totals = (item for campaign in self.campaigns.values() for item in campaign.totals.items())
+        return {site for site, each in totals if each.job_count}.union(self.site_modes.drained)
+
     def count_returns(self, site: str) -> int:
         """Return how often `site` has rejoined, or an operator has resumed it."""
         resumed, rejoined = ResumeSite(site), Rejoined()

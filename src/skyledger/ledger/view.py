@@ -135,9 +135,9 @@ def freeze_status(status: Status, summary: LedgerSummary, done_job_counts: Mappi
     status.accepted_job_count = sum(summary.accepted_job_counts.values())
     status.done_job_count = sum(done_job_counts.values())
     for name, site in status.sites.items():
-        site.owned_job_count = summary.owned_job_counts[name]
-        site.accepted_job_count = summary.accepted_job_counts[name]
-        site.done_job_count = done_job_counts[name]
+        site.owned_job_count = summary.owned_job_counts.get(name, 0)  # The site may be newer than the view.
+        site.accepted_job_count = summary.accepted_job_counts.get(name, 0)
+        site.done_job_count = done_job_counts.get(name, 0)
 
 
 def _describe_stages(
@@ -219,11 +219,12 @@ def _describe_site(
     totals = campaign.totals[report.site] if campaign else SiteTotals()
     job_counts = campaign.graph.job_counts if campaign else []
     accepted_count = _count_accepted_jobs(campaign, report.site) if campaign else 0
-    modes = ledger.site_modes
+    modes, record = ledger.site_modes, ledger.site_modes.get_record(report.site)
+    is_absent = report.incarnation > record.incarnation == 0
     return SiteStatus(
         stale=aged.age_s > STALE_AFTER_S or report.version == (0, 0),
         age_s=round(aged.age_s, 3),
-        fenced=report.site in modes.silent or report.site in modes.fenced,
+        fenced=report.site in modes.all_fenced or is_absent,
         paused=report.capacity.is_paused,
         drain="draining" if report.site in modes.drained else None,
         owned_job_count=totals.job_count,
@@ -248,6 +249,8 @@ def _describe_site(
         repair_block_count=report.repair_block_count,
         follower_lags=report.follower_lags,
         is_voter=report.is_voter,
+        incarnation=record.incarnation,
+        membership="retired" if record.is_retired else "absent" if is_absent else "member",
         started_stages=report.started_stages,
     )
 

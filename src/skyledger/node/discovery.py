@@ -101,14 +101,18 @@ async def fetch_quorum_tokens(cluster: ClusterConfig, network: Network) -> tuple
 
 
 async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
-    """Raise `ForeignClusterError` if f+1 registry nodes at most voting sites have one other id.
+    """Raise `ForeignClusterError` if f+1 registry nodes at most voting sites have one other id,
+    or those of this process's site a later incarnation.
 
     Less evidence would let foreign directories at one site stop healthy processes.
     Raise `NodeRefusedError` if this build lacks the version of its own cluster (R14).
     """
     own_id, site_count = network.validator.hello.cluster_id, len(cluster.voting_sites)
     discovery = Discovery(cluster, network)
-    stamps = await discovery.poll_sites(cluster.voting_sites, site_count)
+    site = network.identity.site
+    sites = dict.fromkeys([*cluster.voting_sites, site])
+    await discovery.poll_sites(sites, len(sites))
+    stamps = list(filter(None, map(discovery.find_majority_stamp, cluster.voting_sites)))
     running_ids = {own_id} if own_id else {stamp.cluster_id for stamp in stamps}
     for report in discovery.reports.values():
         if report.stamp.cluster_id in running_ids:
@@ -119,6 +123,12 @@ async def check_cluster_id(cluster: ClusterConfig, network: Network) -> None:
                 f"this process belongs to cluster {own_id}, but the running cluster has the id {cluster_id}"
             )
     hello, quorum_tokens = network.validator.hello, discovery.find_quorum_tokens(own_id)
+    local = discovery.find_majority_stamp(site)
+    if local and local.cluster_id == own_id and local.site_incarnation > hello.site_incarnation:
+        raise ForeignClusterError(
+            f"this process belongs to incarnation {hello.site_incarnation} of {site}, which was rebuilt as "
+            f"incarnation {local.site_incarnation}"
+        )
     if are_tokens_conflicting(hello.cluster_tokens, quorum_tokens, has_store=hello.is_store):
         raise TokenConflictError(
             f"this process and the running cluster both derived the id {own_id}, but in different upgrades"

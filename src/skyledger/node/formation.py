@@ -6,6 +6,9 @@ node of every site says that it has never started: no earlier incarnation can th
 peer. No node starts before all have made that observation and stored the same random cluster id.
 
 All registry nodes may start before their volumes are mounted, so a store with data prevents a new cluster.
+
+A site with an `incarnation` forms later, in the same two steps among its own registry nodes, and only with
+the ledger's consent (R25.3). Its replicas of the ledger start blank.
 """
 
 import asyncio
@@ -36,6 +39,8 @@ from skyledger.node.discovery import (
     fetch_quorum_tokens,
     watch_cluster_id,
 )
+from skyledger.node.incarnation import claim_formation
+from skyledger.node.registry import REGISTRY_GROUP, initialize_registry
 from skyledger.node.routes import register_probe_handler
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
 from skyledger.system.concurrency import open_background_tasks
@@ -97,9 +102,19 @@ class Formation:
         self._seed = seed
         self._is_seed_used = is_seed_used
         self._random = random
-        self._registries = sorted(cluster.list_registry_nodes(cluster.sites))
+        self._site_incarnation = cluster.sites[self._node.site].incarnation
+        founders = [
+            site
+            for site, each in cluster.sites.items()
+            if not each.incarnation or site in cluster.voting_sites
+        ]
+        # The nodes that form together with this one.
+        self._registries = sorted(
+            cluster.list_registry_nodes([self._node.site] if self._site_incarnation else founders)
+        )
         self._state = FormationState.EMPTY
-        self._stamp = stamps.build_stamp(cluster, name, draw_cluster_id(random))  # Only a proposal so far.
+        # Only a proposal so far.
+        self._stamp = stamps.build_stamp(cluster, name, draw_cluster_id(random), self._site_incarnation)
         self._retrier = DiskRetrier("the data directory")
         self._wait_reason: str | None = None
 
@@ -149,13 +164,16 @@ class Formation:
             discovery = Discovery(self._cluster, self._network)
             majority_stamps = await discovery.poll_sites([site], 1)
             own_id, own_tokens = self._stamp.cluster_id, self._stamp.cluster_tokens
-            if any(stamp.cluster_id != own_id for stamp in majority_stamps) or any(
+            own_identity = own_id, self._stamp.site_incarnation
+            if any(
+                (stamp.cluster_id, stamp.site_incarnation) != own_identity for stamp in majority_stamps
+            ) or any(
                 are_tokens_conflicting(own_tokens, report.stamp.cluster_tokens)
                 for report in discovery.reports.values()
             ):
                 await check_cluster_id(self._cluster, self._network)
         while self._state != FormationState.STARTED:
-            await self._advance_formation()
+            await (self._advance_site_formation() if self._site_incarnation else self._advance_formation())
         await self._confirm_directory()
         self._wait_reason = None
         logger.info("%s belongs to cluster %s", name, self._stamp.cluster_id)
@@ -198,23 +216,84 @@ class Formation:
         local_stamps = await discovery.poll_sites([site], 1)
         other_sites = (other for other in self._cluster.sites if other != site)
         majority_stamps = local_stamps or await discovery.poll_sites(other_sites, 1)
+        reports = {node: discovery.reports[node] for node in self._registries if node in discovery.reports}
         if majority_stamps and self._state == FormationState.EMPTY:
             await self._start_blank(
                 majority_stamps[0], local_stamps[0].site_incarnation if local_stamps else 0
             )
         elif self._state == FormationState.PREPARED:
-            await self._start_from_seed(discovery.reports)
+            await self._start_from_seed(reports)
         elif started := _select_nodes(discovery.reports, lambda each: each.state == FormationState.STARTED):
             await self._wait_for(
                 "a majority of one site's registry nodes with one cluster id, because the data directory is "
                 f"empty; only {', '.join(started)} answered with data"
             )
         elif self._seed:
-            await self._prepare_formation(discovery.reports)
+            await self._prepare_formation(reports)
         elif self._node.role == Role.REGISTRY:
             await self._wait_for("a running cluster, because seeds/ has no directory for this node")
         else:
             await self._wait_for("the registry nodes, from which an empty store learns the cluster id")
+
+    async def _advance_site_formation(self) -> None:
+        discovery, site = Discovery(self._cluster, self._network), self._node.site
+        local_stamps = await discovery.poll_sites([site], 1)
+        reports = {
+            node: report
+            for node, report in discovery.reports.items()
+            if report.stamp.site_incarnation == self._site_incarnation and self._has_same_membership(report)
+        }
+        started = _select_nodes(reports, lambda report: report.state == FormationState.STARTED)
+        if self._state == FormationState.PREPARED:
+            await self._start_site(reports, started)
+        elif local_stamps and local_stamps[0].site_incarnation == self._site_incarnation:
+            await self._start_blank(local_stamps[0], self._site_incarnation)
+        elif started or self._node.role == Role.STORE:
+            await self._wait_for(
+                f"a majority of the registry of incarnation {self._site_incarnation} of {site}"
+            )
+        else:
+            await self._prepare_site(reports)
+
+    async def _prepare_site(self, reports: dict[str, FormationReport]) -> None:
+        """Adopt the token of a prepared node. While there is none, only the first node may draw one."""
+        prepared = _select_nodes(reports, lambda report: report.state == FormationState.PREPARED)
+        other_sites = [site for site in self._cluster.voting_sites if site != self._node.site]
+        if sorted(reports) != self._registries:
+            await self._wait_for_registries(list(reports))
+        elif prepared:
+            await self._adopt_site_proposal(reports[prepared[0]].stamp)
+        elif self._node.name != self._registries[0]:
+            await self._wait_for_registries(self._registries[1:])
+        elif running := await Discovery(self._cluster, self._network).poll_sites(other_sites, 1):
+            await self._adopt_site_proposal(
+                replace(running[0], formation_token=draw_cluster_id(self._random))
+            )
+        else:
+            await self._wait_for(
+                f"a running cluster; to form a new one, remove sites.{self._node.site}.incarnation"
+            )
+
+    async def _adopt_site_proposal(self, proposal: Stamp) -> None:
+        stamps.check_membership(proposal, self._cluster)
+        stamp = replace(self._stamp, cluster_id=proposal.cluster_id, formation_token=proposal.formation_token)
+        await self._store_stamp(FormationState.PREPARED, stamp, stamps.PREPARED_FILE)
+
+    async def _start_site(self, reports: dict[str, FormationReport], started: list[str]) -> None:
+        """Start once the ledger has this token. All nodes were then prepared with it."""
+        token, first = self._stamp.formation_token, reports.get(self._registries[0])
+        ready = _select_nodes(reports, lambda report: report.stamp.formation_token == token)
+        if ready == self._registries or not set(ready).isdisjoint(started):
+            if condition := await claim_formation(self._cluster, self._network, self._stamp):
+                await self._wait_for(condition)
+            else:
+                await asyncio.to_thread(self._install_registry)
+                self._enter_state(FormationState.STARTED, self._stamp)
+                logger.info("forming incarnation %d of %s", self._site_incarnation, self._node.site)
+        elif not started and first and first.stamp.formation_token not in ("", token):
+            await self._adopt_site_proposal(first.stamp)  # The first node was wiped meanwhile.
+        else:
+            await self._wait_for_registries(ready)
 
     async def _start_blank(self, peer_stamp: Stamp, site_incarnation: int) -> None:
         if self._node.role == Role.REGISTRY:
@@ -300,7 +379,8 @@ class Formation:
 
     async def _wait_for_registries(self, ready_nodes: list[str]) -> None:
         awaited_nodes = (node for node in self._registries if node not in ready_nodes)
-        await self._wait_for(f"{', '.join(awaited_nodes)} to form a new cluster")
+        subject = f"the registry of {self._node.site}" if self._site_incarnation else "a new cluster"
+        await self._wait_for(f"{', '.join(awaited_nodes)} to form {subject}")
 
     async def _wait_for(self, condition: str) -> None:
         if (reason := f"waiting for {condition}") != self._wait_reason:
@@ -341,6 +421,15 @@ class Formation:
             self._disk.make_directory(group)
         for path, data in self._seed.items():
             stamps.write_file(self._disk, path, data)
+        self._install_stamp()
+
+    def _install_registry(self) -> None:
+        if REGISTRY_GROUP in self._disk.list_directory(""):
+            self._disk.remove_directory(REGISTRY_GROUP)
+        initialize_registry(self._disk, has_ledger=False)
+        self._install_stamp()
+
+    def _install_stamp(self) -> None:
         self._disk.sync_directory("")
         self._disk.rename_file(stamps.PREPARED_FILE, stamps.STAMP_FILE)
         self._disk.sync_directory("")

@@ -10,6 +10,7 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.ledger.server import LedgerServer
 from skyledger.net.rpc import Identity, Network
+from skyledger.node.incarnation import watch_remote_ledger, watch_replica
 from skyledger.node.leadership import LeadershipMonitor, register_leadership_handlers
 from skyledger.node.rejoin import RejoinMonitor
 from skyledger.protocol.deployment import GET_INCARNATION
@@ -71,6 +72,8 @@ class RegistryNode:
         random: Random,
     ) -> None:
         site = cluster.nodes[name].site
+        self._cluster = cluster
+        self._network = network
         self._disk_monitor = DiskMonitor(disk, PROBE_PATH)
         host: dict[str, Any] = {
             "network": network,
@@ -166,7 +169,10 @@ class RegistryNode:
                 await self._rejoin_monitor.store_marker()
             tasks.create_task(self._rejoin_monitor.run())
         if self.ledger_group:
+            tasks.create_task(watch_replica(self._network, self.ledger_group, self.ledger))
             await self.ledger_group.run()
+        else:
+            await watch_remote_ledger(self._cluster, self._network)
 
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""

@@ -98,6 +98,29 @@ class Published(Message, frozen=True, tag="publish"):
     root_digest: bytes
 
 
+class AddSite(Message, frozen=True, tag="add_site"):
+    """`site`, which is new or was retired, may form a registry as `incarnation`."""
+
+    site: str
+    incarnation: int
+
+
+class RebuildSite(Message, frozen=True, tag="rebuild_site"):
+    """R25.3: `site` has lost everything, and may form a new registry as `incarnation`."""
+
+    site: str
+    incarnation: int
+    lost_block_count: int = 0  # The operator confirms that so many blocks have no other holder in service.
+
+
+class RetireSite(Message, frozen=True, tag="retire_site"):
+    """R25.2: `site` leaves the cluster, unless it is no longer `incarnation`."""
+
+    site: str
+    incarnation: int
+
+
+SiteChange = AddSite | RebuildSite | RetireSite
 SiteAction = DrainSite | FenceSite | ResumeSite
 LocalAction = PausedLocally | ResumedLocally
 Action = (
@@ -115,7 +138,7 @@ Action = (
     | LocalAction
 )
 # The ledger writes these records itself, when it applies the corresponding command.
-LedgerEvent = Submitted | Rejoined | Superseded | Published
+LedgerEvent = Submitted | Rejoined | Superseded | Published | SiteChange
 
 
 class AuditRecord(Message, frozen=True):

@@ -31,6 +31,9 @@ class Stamp(StoredMap, frozen=True, omit_defaults=True):
     node_token: Annotated[str, AddedIn(4)] = ""
     cluster_tokens: Annotated[tuple[str, ...], AddedIn(4)] = ()
     follows_ledger: Annotated[bool, AddedIn(5)] = False  # A registry node of a site that does not vote (R25).
+    formation_token: Annotated[str, AddedIn(5)] = (
+        ""  # Of the `FormSite` with which this node formed its site.
+    )
 
 
 class FormationReport(msgspec.Struct, frozen=True):

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
-from skyledger.protocol.control import AuditRecord, CommitAction
+from skyledger.protocol.control import AuditRecord, CommitAction, SiteChange
 from skyledger.protocol.files import Message, Seal
 from skyledger.protocol.records import (
     BlockRecord,
@@ -23,6 +23,7 @@ class Receipt(Message, frozen=True, tag="receipt"):
     seal: Seal
     site: str
     has_inputs: bool
+    site_incarnation: Annotated[int, AddedIn(5)] = 0  # Set when the receipt leaves `site` (R25.1).
 
 
 class Succession(Message, frozen=True):
@@ -105,8 +106,25 @@ class UpgradeCluster(Message, frozen=True, tag="upgrade"):
     """The first entry that is encoded in a new cluster version, which it thereby commits (R14)."""
 
 
+class ChangeSite(Message, frozen=True, tag="change_site"):
+    """An operator sends it to the ledger's leader, because its own site may be the one that is gone."""
+
+    change: SiteChange
+    operator: str
+    reason: str
+    request_id: bytes  # See `CommitAction`.
+
+
+class FormSite(Message, frozen=True, tag="form_site"):
+    """R25.3: the proposer's registry nodes may form. Only the first `token` of an incarnation wins."""
+
+    token: str
+
+
 Command = (
     UpgradeCluster
+    | ChangeSite
+    | FormSite
     | CreateCampaign
     | Checkpoint
     | AddHolder
@@ -126,6 +144,7 @@ class Proposal(Message, frozen=True):
     time: float
     command: Command
     leader_token: Annotated[int, AddedIn(5)] = 0  # The ledger's leader sets it to `RaftGroup.leader_token`.
+    site_incarnation: Annotated[int, AddedIn(5)] = 0
 
 
 class HistoryPosition(Message, frozen=True):
@@ -161,12 +180,35 @@ class CampaignDelta(Message, frozen=True):
     catalog_schema: CatalogSchema | None = None  # Set if the receiver may not have it.
 
 
+class SiteRecord(Message, frozen=True):
+    """R25: the default describes a site that formed with the cluster."""
+
+    incarnation: int = 0
+    formation_token: str = ""  # Of the incarnation's `FormSite`.
+    is_retired: bool = False  # It then stays in `SiteModes.fenced`.
+
+    @property
+    def awaits_formation(self) -> bool:
+        return bool(self.incarnation) and not (self.formation_token or self.is_retired)
+
+    def admits_incarnation(self, incarnation: int) -> bool:
+        return incarnation == self.incarnation and not self.is_retired
+
+    def has_ended_incarnation(self, incarnation: int) -> bool:
+        """An earlier state of the ledger neither admits a later incarnation nor has ended it."""
+        return incarnation < self.incarnation or (incarnation == self.incarnation and self.is_retired)
+
+
 class SiteModes(Message, frozen=True):
     """The sites that are out of service, by cause. These facts outlast a campaign."""
 
     silent: tuple[str, ...] = ()  # The sites that another site has fenced, until they rejoin.
     fenced: tuple[str, ...] = ()  # The sites that an operator has fenced and not yet resumed.
     drained: tuple[str, ...] = ()
+    records: Annotated[dict[str, SiteRecord], AddedIn(5)] = {}  # Of the added, rebuilt and retired sites.
+
+    def get_record(self, site: str) -> SiteRecord:
+        return self.records.get(site) or SiteRecord()
 
     @property
     def all_fenced(self) -> frozenset[str]:
@@ -212,3 +254,9 @@ READ_CHANGES = Method(
     is_cancellable=True,
     has_large_reply=True,
 )
+_OPERATORS = (Role.OPERATOR,)
+_MEMBERS = (Role.REGISTRY, Role.OPERATOR)
+READ_SITE_MODES = Method("ledger.read_site_modes", type(None), SiteModes, _MEMBERS, _MEMBERS)
+# Both fail with INVALID if the ledger refuses the change. The first commits nothing.
+CHECK_SITE_CHANGE = Method("ledger.check_site_change", ChangeSite, type(None), _OPERATORS, _OPERATORS)
+COMMIT_SITE_CHANGE = Method("ledger.commit_site_change", ChangeSite, type(None), _OPERATORS, _OPERATORS)

@@ -102,6 +102,9 @@ class SiteStatus(msgspec.Struct, kw_only=True):
     relayed_bytes: dict[str, int] = {}  # The part of `inbound_links` that came through the third site.
     repair_block_count: int = 0  # The accepted blocks whose copies the site has yet to check or restore.
     follower_lags: FollowerLags = {}  # Covers only the Raft groups whose leader is at this site.
+    incarnation: int = 0  # According to the ledger (R25).
+    # "absent": the cluster file lists it, and `site add` is still to come. Both others count as `fenced`.
+    membership: Literal["member", "absent", "retired"] = "member"
     is_voter: bool = True  # It is one of the cluster file's `ledger_sites`.
     started_stages: tuple[str, ...] = ()  # Its current leader has leased a job of each.
 

@@ -103,6 +103,7 @@ class SiteReport(Message, frozen=True):
     own_file_uses: tuple[SoftwareUse, ...] = ()  # Their records show the site's copy of the pipeline's files.
 
     is_voter: bool = True
+    incarnation: int = 0  # Until the site has reported, that of the cluster file.
     started_stages: tuple[str, ...] = ()
 
     def sum_received_bytes(self, source_site: str) -> int:

@@ -4,6 +4,7 @@ import asyncio
 from random import Random
 
 from skyledger.config.cluster import ClusterConfig
+from skyledger.config.storage import format_site_prefix
 from skyledger.net.rpc import Network
 from skyledger.protocol.site_storage import StorageAddress
 from skyledger.protocol.storage import StorageStatus
@@ -69,7 +70,8 @@ async def open_site_storage(
     site = network.identity.site
     if (url := cluster.sites[site].storage) is None:
         return None
-    address = StorageAddress(url, f"{network.validator.hello.cluster_id}/{site}")
+    hello = network.validator.hello
+    address = StorageAddress(url, format_site_prefix(str(hello.cluster_id), site, hello.site_incarnation))
     storage = await asyncio.to_thread(SiteStorage, address, MAX_RETRY_DELAY_S)
     # A cluster on one host, such as a testbed, has only that host's directories.
     shares_host = cluster.store_host_counts[site] == 1 and cluster.has_multiple_hosts()

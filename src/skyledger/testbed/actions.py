@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from skyledger.config.cluster import Role
 from skyledger.config.scenario import Action, Fault
 from skyledger.deploy.replacement import write_replacement
+from skyledger.testbed import site_changes
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.disks import remove_path
 from skyledger.testbed.emulator.messages import Conditions
@@ -22,6 +23,7 @@ from skyledger.testbed.tasks import run_uninterrupted
 _NODE_EFFECTS = {
     Action.KILL_SITE: Effect.DOWN,
     Action.DESTROY_SITE: Effect.DOWN,
+    Action.RETIRE_SITE: Effect.DOWN,
     Action.KILL: Effect.DOWN,
     Action.REPLACE_NODE: Effect.DOWN,
     Action.WIPE_DISK: Effect.DOWN,
@@ -44,6 +46,7 @@ class FaultAction:
         self._scratch_directory = testbed.paths.disk_copies / str(index)
         self._old_disks_directory = self._scratch_directory / "replaced"
         self._nodes: list[LocalNode] = []
+        self._are_disks_deleted = asyncio.Event()
 
     def set_fault(self, fault: Fault) -> None:
         """Call before `apply_fault`, once the site of a fault that `hits_owner` is known."""
@@ -57,6 +60,11 @@ class FaultAction:
 
     async def apply_fault(self, nodes: list[LocalNode]) -> None:
         self._nodes = nodes
+        if self._fault.action == Action.ADD_SITE:
+            await self._add_site()
+            return
+        if self._fault.action == Action.RETIRE_SITE:
+            await site_changes.drain_site(self._testbed, self._fault.site)
         if effect := _NODE_EFFECTS.get(self._fault.action):
             for node in nodes:
                 node.add_effect(effect)
@@ -66,12 +74,21 @@ class FaultAction:
             if effect == Effect.DOWN:
                 await node.process.kill()
             await self._modify_disk(node)
+        if self._fault.action == Action.RETIRE_SITE:
+            await site_changes.retire_site(self._testbed, self._fault.site)
+
+    async def _add_site(self) -> None:
+        await site_changes.add_site(self._testbed, self._fault.site)
+        for node in self._nodes:
+            if Effect.DOWN in node.effects:
+                node.remove_effect(Effect.DOWN)
 
     async def delete_unused_disks(self) -> None:
         """Follows `apply_fault` separately, because deleting a large disk can outlast `duration_s`."""
         await run_uninterrupted(remove_path, self._scratch_directory)
         if self._fault.action == Action.DESTROY_SITE:
             await run_uninterrupted(remove_path, self._testbed.paths.get_shared_storage(self._fault.site))
+        self._are_disks_deleted.set()
 
     async def repeat_action(self, interval_s: float) -> None:
         workers = itertools.cycle(self._testbed.list_nodes(self._fault.site, Role.WORKER))
@@ -96,6 +113,9 @@ class FaultAction:
             node.process.send_signal(signal.SIGRTMIN)
 
     async def undo_fault(self) -> None:
+        if self._fault.action == Action.DESTROY_SITE:
+            await self._are_disks_deleted.wait()
+            await site_changes.rebuild_site(self._testbed, self._fault.site)
         if conditions := self._build_conditions():
             await asyncio.gather(*(link.remove_conditions(conditions) for link in self._list_links()))
         if effect := _NODE_EFFECTS.get(self._fault.action):
@@ -110,7 +130,7 @@ class FaultAction:
             node.delete_runtime_directory()
         if action == Action.REPLACE_NODE:
             self._raise_incarnation(node.name)
-        if action in (Action.WIPE_DISK, Action.DESTROY_SITE, Action.REPLACE_NODE):
+        if action in (Action.WIPE_DISK, Action.DESTROY_SITE, Action.RETIRE_SITE, Action.REPLACE_NODE):
             await node.replace_disk(None, self._old_disks_directory / node.name)
         elif action == Action.FOREIGN_DISK:
             await node.replace_disk(None, self._old_disks_directory / node.name)

@@ -15,6 +15,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.config.cluster import ClusterConfig, ProxyConfig, Role, SiteConfig, write_cluster
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Action, Scenario
+from skyledger.config.storage import format_site_prefix
 from skyledger.deploy.assignment import NodeCommand
 from skyledger.deploy.processes import (
     PYTHON_MODULE_COMMAND,
@@ -39,7 +40,7 @@ from skyledger.testbed.disks import (
     remove_subdirectories,
 )
 from skyledger.testbed.links import Link, open_link
-from skyledger.testbed.nodes import LocalNode
+from skyledger.testbed.nodes import Effect, LocalNode
 from skyledger.testbed.output import OutputPaths, lock_output_directory
 from skyledger.testbed.ports import reserve_address
 
@@ -126,7 +127,9 @@ class Testbed:
         for site, config in self.cluster.sites.items():
             if config.storage and config.uses_s3:
                 with contextlib.suppress(OSError):  # The site's `status` reports its storage's errors.
-                    file_count += count_s3_objects(config.storage, f"{self.cluster_id}/{site}/")
+                    file_count += count_s3_objects(
+                        config.storage, f"{format_site_prefix(self.cluster_id, site, config.incarnation)}/"
+                    )
         return file_count
 
 
@@ -180,8 +183,11 @@ async def open_site_operator(
 def _form_cluster(cluster: ClusterConfig, paths: OutputPaths, cluster_id: str) -> None:
     """Install the seeds and the stamps, because a fault may hit before all nodes have started."""
     (paths.cluster / SEED_DIRECTORY).rename(paths.data)
-    for name in cluster.nodes:
-        write_stamp(LocalDisk(paths.data / name), build_stamp(cluster, name, cluster_id))
+    for name, node in cluster.nodes.items():
+        if cluster.sites[node.site].incarnation:
+            remove_path(paths.data / name)
+        else:
+            write_stamp(LocalDisk(paths.data / name), build_stamp(cluster, name, cluster_id))
 
 
 def _get_storage_url(scenario: Scenario, paths: OutputPaths, site: str) -> str | None:
@@ -210,6 +216,7 @@ def _build_cluster(
             stores=tuple(allocate_address() for _ in range(scenario.testbed.store_nodes)),
             allowed_pipelines=resolve_pipeline(scenario.campaign.pipeline).list_permissions(),
             storage=_get_storage_url(scenario, paths, site),
+            incarnation=int(site not in scenario.initial_sites),
         )
         for site in scenario.sites
     }
@@ -224,7 +231,7 @@ def _build_cluster(
     return ClusterConfig(
         sites=sites,
         proxies=tuple(ProxyConfig(pair, allocate_address()) for pair in pairs),
-        ledger_sites=(scenario.sites[0],) if len(sites) == 2 else None,
+        ledger_sites=scenario.voting_sites,
     )
 
 
@@ -264,5 +271,9 @@ def _start_node(
     if role != Role.WORKER and any(fault.action == Action.HANG_DISK for fault in scenario.faults):
         program = (*launcher, disk_hang.__name__, str(data_directory))
     process = group.add_process(name, [*program, *arguments])
-    process.start()
-    return LocalNode(site, role, process, data_directory, runtime_directory)
+    node = LocalNode(site, role, process, data_directory, runtime_directory)
+    if site in scenario.initial_sites:
+        process.start()
+    else:
+        node.add_effect(Effect.DOWN)
+    return node

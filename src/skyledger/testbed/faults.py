@@ -12,12 +12,13 @@ from skyledger.system.clock import get_time
 from skyledger.testbed.actions import FaultAction
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.monitor import StatusMonitor
-from skyledger.testbed.nodes import LocalNode
+from skyledger.testbed.nodes import Effect, LocalNode
 from skyledger.testbed.targets import select_targets
 
 logger = logging.getLogger(__name__)
 
 _SITE_ACTIONS = (Action.ISOLATE_SITE, Action.KILL_SITE, Action.DESTROY_SITE)
+_SITE_CHANGES = (Action.ADD_SITE, Action.RETIRE_SITE)  # These end once the ledger has committed them.
 
 
 class FaultRecord(msgspec.Struct):
@@ -30,7 +31,7 @@ class FaultRecord(msgspec.Struct):
     ended_at: float | None = None
 
     def __str__(self) -> str:
-        if self.action in _SITE_ACTIONS:
+        if self.action in (*_SITE_ACTIONS, *_SITE_CHANGES):
             return f"{self.action} {self.site}"
         return f"{self.action} {', '.join(self.nodes or filter(None, (self.site, self.peer)))}"
 
@@ -64,7 +65,11 @@ class FaultInjector:
 
     def list_disconnected_sites(self) -> list[str]:
         active_records = (record for record in self.records if record.fired and record.ended_at is None)
-        return [record.site for record in active_records if record.action in _SITE_ACTIONS]
+        sites = [record.site for record in active_records if record.action in _SITE_ACTIONS]
+        for site in self._testbed.scenario.sites:
+            if all(Effect.DOWN in node.effects for node in self._testbed.list_nodes(site)):
+                sites.append(site)
+        return sites
 
     async def run(self) -> None:
         """Inject the faults. `at_s` counts from this call. Cancellation undoes nothing."""
@@ -125,6 +130,10 @@ class FaultInjector:
         await entry.action.apply_fault(nodes)
         entry.applied.set()
         tasks.create_task(entry.action.delete_unused_disks())
+        if fault.action in _SITE_CHANGES:
+            record.ended_at = time.time()
+            logger.info("committed %s", record)
+            return
         logger.info("fault started: %s", record)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout_at(deadline):

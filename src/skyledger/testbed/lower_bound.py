@@ -99,6 +99,7 @@ class _Timeline:
         self._now_s = 0.0
         self._done_job_count = 0.0
         self._outages: list[_Outage] = []
+        self._join_times_s = dict.fromkeys(scenario.list_sites_with(Action.ADD_SITE), math.inf)
         job_count = sum(stages.job_counts.values())
         triggers = ((fault.at_progress, fault) for fault in scenario.faults)
         self._progress_faults = sorted(
@@ -156,7 +157,7 @@ class _Timeline:
         """Advance the time until `done_job_count` jobs are done in all."""
         work_s, self._done_job_count = (done_job_count - self._done_job_count) * job_s, done_job_count
         changes = itertools.chain.from_iterable((each.start_s, each.end_s) for each in self._outages)
-        for change_s in sorted({math.inf, *changes}):
+        for change_s in sorted({math.inf, *changes, *self._join_times_s.values()}):
             if work_s > 0 and change_s > self._now_s:
                 slot_count = self._count_slots()
                 if slot_count and work_s / slot_count <= change_s - self._now_s:
@@ -167,6 +168,7 @@ class _Timeline:
 
     def _count_slots(self) -> float:
         counts: dict[str, float] = dict(self._slot_counts)
+        counts |= {site: 0 for site, time_s in self._join_times_s.items() if self._now_s < time_s}
         for outage in self._outages:
             if outage.start_s <= self._now_s < outage.end_s:
                 counts[outage.site] = max(0.0, counts[outage.site] - outage.slot_count)
@@ -174,6 +176,8 @@ class _Timeline:
 
     def _start_fault(self, fault: Fault, start_s: float) -> None:
         site = min(self._scenario.list_target_sites(fault), key=self._slot_counts.__getitem__)
+        if fault.action == Action.ADD_SITE:
+            self._join_times_s[site] = min(self._join_times_s[site], start_s)
         end_s = math.inf if fault.duration_s is None else start_s + fault.duration_s
         self._outages.append(_Outage(site, start_s, end_s, self._count_lost_slots(fault)))
 
@@ -188,4 +192,4 @@ class _Timeline:
             return math.inf if is_long and can_fence and fault.until_done_jobs is None else 0
         if fault.role == FaultRole.WORKER and fault.action in (Action.KILL, Action.PAUSE):
             return fault.count * testbed.workers_per_process * testbed.slots_per_worker
-        return math.inf if fault.action in _SITE_LOSSES else 0
+        return math.inf if fault.action in (*_SITE_LOSSES, Action.RETIRE_SITE) else 0

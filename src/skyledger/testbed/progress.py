@@ -68,6 +68,8 @@ def open_progress_display() -> Iterator[ProgressDisplay]:
 
 
 def _describe_site(status: SiteStatus) -> str:
+    if status.membership != "member":
+        return status.membership
     if status.fenced:
         return "fenced: the other sites take over its unaccepted blocks"
     return "silent: its progress is stale" if status.stale else "connected"

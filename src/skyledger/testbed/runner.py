@@ -137,9 +137,11 @@ class ScenarioRun:
         logger.info("starting %d nodes at %s", len(self._testbed.nodes), ", ".join(self._scenario.sites))
         try:
             async with asyncio.timeout(START_TIMEOUT_S):
-                await self.monitor.wait_until(lambda: all(map(self._is_site_ready, self._scenario.sites)))
+                await self.monitor.wait_until(
+                    lambda: all(map(self._is_site_ready, self._scenario.initial_sites))
+                )
         except TimeoutError:
-            sites = ", ".join(site for site in self._scenario.sites if not self._is_site_ready(site))
+            sites = ", ".join(site for site in self._scenario.initial_sites if not self._is_site_ready(site))
             raise SkyledgerError(
                 f"{sites}: not ready after {START_TIMEOUT_S:g} s; see {self._testbed.paths.logs}"
             ) from None
@@ -209,7 +211,7 @@ class ScenarioRun:
         self.report.patch_job_count = plan.graph.patch_job_count
         self.report.job_counts = plan.graph.stage_job_counts
         with _time_phase(self.report, "submit_s"):
-            await self._testbed.operators[self._scenario.sites[0]].submit_campaign(campaign, plan)
+            await self._testbed.operators[self._scenario.voting_sites[0]].submit_campaign(campaign, plan)
         *counts, last_count = (f"{count} {stage} jobs" for stage, count in self.report.job_counts.items())
         logger.info("submitted %s and %s", ", ".join(counts), last_count)
 
@@ -239,12 +241,12 @@ class ScenarioRun:
 
     async def _wait_for_final_counters(self) -> None:
         """Let each connected site read the whole ledger: only then has it counted its refused results."""
-        disconnected_sites = self._injector.list_disconnected_sites()
+        disconnected_sites, statuses = self._injector.list_disconnected_sites(), self.monitor.statuses
         sites = [site for site in self._scenario.sites if site not in disconnected_sites]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CATCH_UP_TIMEOUT_S):
                 await self.monitor.wait_until(
-                    lambda: all(self.monitor.statuses[site].release for site in sites)
+                    lambda: all(site in statuses and statuses[site].release for site in sites)
                 )
 
 

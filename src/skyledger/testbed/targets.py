@@ -16,7 +16,7 @@ ELECTION_POLL_INTERVAL_S = 0.05
 
 def list_candidates(testbed: Testbed, fault: Fault) -> list[LocalNode]:
     """Return every node that `fault` may hit."""
-    if fault.action in (Action.KILL_SITE, Action.DESTROY_SITE):
+    if fault.action in (Action.KILL_SITE, Action.DESTROY_SITE, Action.ADD_SITE, Action.RETIRE_SITE):
         return testbed.list_nodes(fault.site)
     if fault.role is None:
         return []

@@ -16,7 +16,7 @@ from skyledger.protocol.control import (
     Superseded,
 )
 from skyledger.protocol.files import FileKind, FileRef
-from skyledger.protocol.ledger import Checkpoint, CreateCampaign, Decision, Proposal, Reassign
+from skyledger.protocol.ledger import ChangeSite, Checkpoint, CreateCampaign, Decision, Proposal, Reassign
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, Release
 from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.reuse import ReuseChecker
@@ -302,8 +302,11 @@ class LedgerChecker:
         self, proposal: Proposal, before: CampaignFacts, after: CampaignFacts, block: int
     ) -> None:
         old, new, command = before.records[block], after.records[block], proposal.command
-        check_rule("R7", isinstance(command, Reassign) and new.epoch > old.epoch, "%s became %s", old, new)
-        for move in command.moves:
+        is_justified = isinstance(command, Reassign) or (
+            isinstance(command, ChangeSite) and old.owner == new.owner == command.change.site
+        )
+        check_rule("R7", is_justified and new.epoch > old.epoch, "%s became %s", old, new)
+        for move in command.moves if isinstance(command, Reassign) else ():
             check_rule("R7", before.records[move.block].epoch == move.expected_epoch, "%s is outdated", move)
         has_cause = any(move.block == block for move in command.moves) or any(
             after.records[source].epoch > before.records[source].epoch

@@ -24,6 +24,11 @@ class ViewChecker:
         # By observer and campaign, then by node and accepted count: the time of the first such reply.
         self._reply_times: defaultdict[tuple[str, str], dict[tuple[str, int], float]] = defaultdict(dict)
 
+    def forget_observer(self, site: str) -> None:
+        """A rebuilt site starts with an empty copy of the ledger."""
+        for key in [key for key in self._reply_times if key[0] == site]:
+            del self._reply_times[key]
+
     def check_status(
         self, status: Status, node: str, first_sequence: int, sequence: int, started_at: float
     ) -> None:

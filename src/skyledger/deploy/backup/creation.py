@@ -76,7 +76,7 @@ def create_backup(
 
 
 def _open_storage(url: str, stamp: Stamp, site: str) -> StorageTree:
-    tree = StorageTree(url, stamp.cluster_id, site)
+    tree = StorageTree(url, stamp.cluster_id, site, stamp.site_incarnation)
     if not tree.has_marker():
         raise InputError(f"{tree.url} has no marker; mount the storage, or pass --without-storage")
     return tree

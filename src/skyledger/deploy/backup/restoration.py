@@ -193,22 +193,23 @@ def _plan_storage_copy(
     url: str, site: str, backup: NodeBackup, backup_directory: Path, origin_id: str, cluster_id: str
 ) -> Iterator[tuple[StorageTree, Callable[[], Iterator[TreeEntry]]]]:
     """Yield the target and the verified source, unless the site keeps its storage as it is."""
+    incarnation = backup.stamp.site_incarnation if backup.stamp else 0
     path = get_archive_path(backup_directory, name := format_storage_name(site))
     if path.exists():
         archive = Archive(backup_directory, name)
         if not archive.header.stamp or archive.header.stamp.cluster_id != origin_id:
             raise InputError(f"the backup mixes clusters: {path} does not belong to cluster {origin_id}")
         archive.verify_contents()
-        yield StorageTree(url, cluster_id, site), archive.read_entries
+        yield StorageTree(url, cluster_id, site, incarnation), archive.read_entries
     elif backup.archive and backup.archive.header.has_storage:
         raise InputError(
             f"the backup is incomplete: {path} does not exist. To keep the storage as it is, pass "
             "--without-storage"
         )
     elif cluster_id != origin_id:
-        if not (origin := StorageTree(url, origin_id, site)).has_marker():
+        if not (origin := StorageTree(url, origin_id, site, incarnation)).has_marker():
             raise InputError(
                 f"the rehearsal needs {site}'s files, but neither {path} nor {origin.url} has them; "
                 "put a copy of the site's storage at the latter"
             )
-        yield StorageTree(url, cluster_id, site), origin.read_entries
+        yield StorageTree(url, cluster_id, site, incarnation), origin.read_entries

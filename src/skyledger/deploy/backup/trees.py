@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from skyledger.blobs.backends import open_blob_store
 from skyledger.blobs.interface import Blob
-from skyledger.config.storage import parse_storage_url
+from skyledger.config.storage import format_site_prefix, parse_storage_url
 from skyledger.node.stamp import LOCK_FILE
 from skyledger.store.site_storage import MARKER_NAME
 from skyledger.system.mounts import find_missing_mount
@@ -91,12 +91,12 @@ def write_directory(directory: Path, entries: Iterable[TreeEntry]) -> None:
 class StorageTree:
     """The files of one site of one cluster at the storage `url`."""
 
-    def __init__(self, url: str, cluster_id: str, site: str) -> None:
+    def __init__(self, url: str, cluster_id: str, site: str, site_incarnation: int) -> None:
         location = parse_storage_url(url)
         if not location.bucket and (mount_point := find_missing_mount(Path("/", location.path))):
             raise OSError(errno.ENODEV, f"{mount_point} is not mounted, although /etc/fstab lists it")
         self._blobs = open_blob_store(url, 1)
-        self._prefix = f"{cluster_id}/{site}"
+        self._prefix = format_site_prefix(cluster_id, site, site_incarnation)
         self.url = f"{url}/{self._prefix}"
 
     def has_marker(self) -> bool:

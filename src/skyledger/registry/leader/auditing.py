@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from pyroaring import BitMap
 
-from skyledger.ledger.replicas import format_campaign
+from skyledger.ledger.replicas import find_underreplicated_blocks, format_campaign
 from skyledger.protocol.ledger import CampaignDelta, LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import Availability
@@ -112,7 +112,10 @@ class Auditor:
             unconfirmed_blocks = reported_blocks | audit.unchecked_blocks | failed_blocks
             confirmed_blocks = (held_blocks[self._context.site] | documents) - unconfirmed_blocks
             for site in counts:
-                counts[site] += len((held_blocks[site] | documents) - confirmed_blocks)
+                # With over three sites, other sites may have both further copies of a block.
+                short_blocks = find_underreplicated_blocks(audit.campaign.ledger, [site], {})
+                blocks = held_blocks[site] & (held_blocks[self._context.site] | short_blocks)
+                counts[site] += len((blocks | documents) - confirmed_blocks)
         return counts
 
     def serialize_missing_blocks(self) -> dict[str, bytes]:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.ledger import AddHolder, Checkpoint, Receipt
+from skyledger.protocol.ledger import AddHolder, Checkpoint, Receipt, SiteRecord
 from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S, PendingBlock
 from skyledger.protocol.storage import Availability
 from skyledger.registry.campaign import SiteCampaign
@@ -40,6 +40,7 @@ class Checkpointer:
         self._dispatcher = dispatcher
         self.block_unreadable: EventSource[str, int] = EventSource()  # With the campaign's name.
         self._planner: CheckpointPlanner | None = None
+        self._site_records: dict[str, SiteRecord] = {}  # When `_planner` was created.
         self._handoff_ended: EventSource[()] = EventSource()
 
     def start(self) -> None:
@@ -92,7 +93,10 @@ class Checkpointer:
         campaign = self._context.machine.latest_campaign
         if campaign is None or not self._link.is_fresh:
             return None
-        if self._planner is None or self._planner.campaign is not campaign:
+        records = self._context.machine.ledger.site_modes.records
+        # R25.1: the planner's receipts may be of a site that was rebuilt and has rejoined meanwhile.
+        if self._planner is None or self._planner.campaign is not campaign or records != self._site_records:
+            self._site_records = records
             store_counts = {name: len(site.stores) for name, site in self._context.cluster.sites.items()}
             self._planner = CheckpointPlanner(campaign, store_counts)
         self._planner.set_fenced_sites(self._context.machine.ledger.site_modes.all_fenced)
@@ -131,6 +135,9 @@ class Checkpointer:
             reply = await self._peers.call_leader(
                 handoff.site, OFFER_BLOCK, handoff.offer, timeout_s=2 * OFFER_HOLD_S
             )
+            record = self._context.machine.ledger.site_modes.get_record(handoff.site)
+            if reply.receipt and not record.admits_incarnation(reply.receipt.site_incarnation):
+                raise RpcError(ErrorCode.UNAVAILABLE, f"another incarnation of {handoff.site} has answered")
             if reply.receipt:
                 return reply.receipt
             if reply.failure == Availability.LOST:

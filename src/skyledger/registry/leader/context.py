@@ -12,6 +12,7 @@ from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.frontend import MAX_BATCH_SIZE
 from skyledger.protocol.problems import Problem
+from skyledger.protocol.sites import SiteReport
 from skyledger.protocol.work import CompletionResult
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.campaign import SiteCampaign
@@ -62,8 +63,19 @@ class LeaderContext:
         return self.group.is_leader and self.group.term == self.term
 
     @property
+    def site_incarnation(self) -> int:
+        return self.network.validator.hello.site_incarnation
+
+    @property
     def other_sites(self) -> list[str]:
         return [site for site in self.cluster.sites if site != self.site]
+
+    def build_empty_report(self, site: str) -> SiteReport:
+        """`site` may be missing from the cluster file, once it is retired."""
+        incarnation = self.cluster.sites[site].incarnation if site in self.cluster.sites else 0
+        if site == self.site:
+            incarnation = self.site_incarnation
+        return SiteReport(site, is_voter=site in self.cluster.voting_sites, incarnation=incarnation)
 
     def commit_entry(self, entry: Entry, version: int | None = None) -> Awaitable[CompletionResult | None]:
         """Append `entry` now. A future needs no task of its own, unlike a coroutine in `gather`."""

@@ -1,5 +1,7 @@
 """Commits operators' actions, and refuses the offers that those actions rule out."""
 
+from msgspec.structs import replace
+
 from skyledger.ledger.actions import find_overlong_text
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.control import CommitAction, SitePause
@@ -39,7 +41,10 @@ class Controller:
             holders = list(filter(self._can_hold_copies, context.other_sites))
             if not is_input and caller.site in holders and len(holders) > 1:
                 return OfferReply(failure=Availability.UNREACHABLE)
-        return await self._receiver.receive_offer(caller, offer)
+        reply = await self._receiver.receive_offer(caller, offer)
+        if reply.receipt:
+            return OfferReply(replace(reply.receipt, site_incarnation=context.site_incarnation))
+        return reply
 
     def _can_hold_copies(self, site: str) -> bool:
         return (

@@ -96,7 +96,9 @@ class LedgerLink:
         self._context.gate.admit(command)
         if self._divergence:
             raise RpcError(ErrorCode.UNAVAILABLE, self._divergence)
-        proposal = Proposal(self._context.site, time.time(), command)
+        proposal = Proposal(
+            self._context.site, time.time(), command, site_incarnation=self._context.site_incarnation
+        )
         decision = await self._client.call(PROPOSE_COMMAND, proposal, timeout_s=PROPOSAL_TIMEOUT_S)
         await self._wait_for_copy(decision.sequence)
         return decision
@@ -152,6 +154,10 @@ class LedgerLink:
 
     async def _commit_delta(self, delta: LedgerDelta, version: int) -> None:
         """The first delta in a new cluster version switches the site's registry to that version (R14)."""
+        site, incarnation = self._context.site, self._context.site_incarnation
+        if delta.site_modes.get_record(site).has_ended_incarnation(incarnation):
+            # The new epochs are not this registry's to work on. Its nodes are about to exit.
+            raise RpcError(ErrorCode.REVOKED, f"incarnation {incarnation} of {site} has ended")
         with self._context.network.busy_marker:
             entries = list(split_delta(replace(delta, history_token=secrets.randbits(63)), version))
         for entry in entries:

@@ -31,10 +31,7 @@ class Peers:
         self._context = context
         self._link = link
         self._started_at = get_time()
-        self._reports = {
-            site: SiteReport(site, is_voter=site in context.cluster.voting_sites)
-            for site in context.other_sites
-        }
+        self._reports = {site: context.build_empty_report(site) for site in context.other_sites}
         logged_s = context.machine.silent_seconds
         self._fence_timers = {site: FenceTimer(logged_s.get(site, 0)) for site in context.other_sites}
         logged_s = context.machine.no_quorum_seconds
@@ -122,7 +119,8 @@ class Peers:
     async def _run_polls(self, site: str, node: str) -> None:
         """Polls overlap, or a report would be two round trips old when the next one arrives."""
         while True:
-            self._context.start_task(self._poll_node, site, node)
+            if not self._context.machine.ledger.site_modes.get_record(site).is_retired:
+                self._context.start_task(self._poll_node, site, node)
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _poll_node(self, site: str, node: str) -> None:
@@ -136,12 +134,18 @@ class Peers:
             if error.code == ErrorCode.NOT_LEADER and not self.is_live(site):
                 self._elections[site].record_not_leader(node)
             raise
+        if not all(self._is_admitted(aged.report) for aged in aged_reports if aged.report.site == site):
+            return
         self._connected_nodes.add(node)
         self._leaders[site], self._answered_at[site] = node, get_time()
         is_witness = self._hears_ledger_majority(site)
         for aged in aged_reports:
             subject, reported_at = aged.report.site, sent_at - aged.age_s
-            if subject in self._reports and self._is_newer(aged.report, reported_at):
+            if (
+                subject in self._reports
+                and self._is_admitted(aged.report)
+                and self._is_newer(aged.report, reported_at)
+            ):
                 self._record_report(aged.report, reported_at)
             if subject in self._reports and subject != site and is_witness:
                 self._fence_timers[subject].record_observation(get_time() - reported_at, get_time())
@@ -152,6 +156,11 @@ class Peers:
             self._all_sites_answered.set()
         self._update_quorum_timers()
         self.reports_received.emit()
+
+    def _is_admitted(self, report: SiteReport) -> bool:
+        """R25.1: the old machines of a rebuilt site may answer at its addresses."""
+        record = self._context.machine.ledger.site_modes.get_record(report.site)
+        return record.admits_incarnation(report.incarnation)
 
     def _list_omitted_sites(self, polled_site: str) -> list[str]:
         if len(self._reports) <= MAX_FULLY_RELAYED_PEERS:

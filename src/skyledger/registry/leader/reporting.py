@@ -71,7 +71,8 @@ class Reporter:
         self._reuser = reuser
         self._software = software
         self._versions = itertools.count(1)
-        self._report = SiteReport(context.site)
+        self._report = context.build_empty_report(context.site)
+        self._started_at = get_time()
         self._built_at = float("-inf")
         context.problem_sources.append(self._find_lost_inputs)
 
@@ -87,7 +88,11 @@ class Reporter:
         if has_new_owners or has_new_warning or get_time() - self._built_at > MAX_REPORT_AGE_S:
             self.refresh_report()
         reports = self._peers.get_reports() | {self._context.site: AgedReport(self._report, 0.0)}
-        return {site: reports[site] for site in self._context.cluster.sites}
+        reports = {site: reports[site] for site in self._context.cluster.sites}
+        # The counts must include a site that has left the cluster file.
+        for site in sorted(self._context.machine.ledger.list_known_sites() - reports.keys()):
+            reports[site] = AgedReport(self._context.build_empty_report(site), get_time() - self._started_at)
+        return reports
 
     async def get_reports(self, caller: Identity, omitted_sites: list[str]) -> list[AgedReport]:
         omitted = {caller.site, *omitted_sites}
@@ -96,15 +101,14 @@ class Reporter:
     def _build_report(self) -> SiteReport:
         context, campaign = self._context, self._context.machine.latest_campaign
         if context.is_rejoining:  # The other services have not started.
-            return SiteReport(
-                site=context.site,
+            return replace(
+                context.build_empty_report(context.site),
                 version=(context.term, next(self._versions)),
                 ledger_sequence=context.machine.ledger.sequence,
                 campaign=campaign.name if campaign else None,
                 done_blocks=_list_done_blocks(campaign) if campaign else (),
                 problems=(context.gate.build_problem(),),
                 ledger_age_s=self._link.age_s,
-                is_voter=context.site in context.cluster.voting_sites,
             )
         scheduler = self._dispatcher.scheduler
         exhausted = scheduler.attributor.classify_all_jobs() if scheduler else {}
@@ -112,8 +116,8 @@ class Reporter:
         for find_problems in context.problem_sources:
             problems += itertools.islice(find_problems(), MAX_PROBLEMS_PER_SOURCE)
         inbound_links, relayed_bytes = self._monitor.traffic.sum_counters()
-        report = SiteReport(
-            site=context.site,
+        report = replace(
+            context.build_empty_report(context.site),
             version=(context.term, next(self._versions)),
             ledger_sequence=context.machine.ledger.sequence,
             capacity=self._describe_capacity(),
@@ -132,7 +136,6 @@ class Reporter:
             follower_lags=self._node_health.get_follower_lags(),
             ledger_age_s=self._link.age_s,
             has_store_route=self._store_routes.has_route,
-            is_voter=context.site in context.cluster.voting_sites,
         )
         if campaign is None:
             return report

@@ -1,0 +1,45 @@
+# More sites, and their life cycle
+
+A real release runs at four sites or more, and a destroyed site could never return. The ledger was one Raft group of every
+registry node. Four voting sites tolerate no more losses than three, and online membership changes conflict with R12, so
+the voters stay fixed and everything else is a ledger entry (R25).
+
+## Following the ledger
+
+| Option | Result |
+| --- | --- |
+| Raft replicas that count in no quorum | Least code, but each added site changes every member's peers, and the leader streams to up to 65 more nodes. Not built |
+| Poll for deltas, as the dashboard does | Adds half a poll interval to every barrier, and cannot tell a rolled-back ledger from a current one. Not built |
+| A held read of the changes, and a linearizable read for freshness | Chosen. One stream for each site, and a decision arrives half a round trip after its commit |
+
+The first plan was to check a copy with Raft's fingerprint (R12.9). Below the snapshot that compares only terms, which suffices
+for a node that exits at the first contradiction. A following site stays up, so its diverged copy would have been accepted
+again after the next compaction. Each entry now has its leader's token instead, and the state machine keeps each leader's first index.
+The check is exact at any age, for one item per leader that committed a command.
+
+## Rebuilding a voting site
+
+Its ledger replicas start blank, with node incarnations of 256 times the site's. R12.6 then excludes each old machine when the
+entry with the new nonce is appended, so Raft needed no change. Until then an old machine is still a correct voter.
+The ledger refuses its site's proposals and receipts from the rebuild entry on.
+
+The registry must start non-blank, which is safe only once. Seeds cannot show that, because a replacement machine has them too.
+So the nodes agree on a random token, and the ledger takes the first token of each incarnation.
+
+Site changes go to the ledger's leader, not through the operator's registry. That registry may be the destroyed one, and a retiring one
+never copies the entry that ends it, so the command would have failed after taking effect.
+
+## Adding a site without a restart
+
+Rejected for now. The TLS contexts, link budgets, placements and leader services are all built from the site list at a process's start, and
+adding stores already needs the same rolling restart. `site add` refuses while a node has another cluster file.
+
+## What assumed three sites, beyond the review's list
+
+- A drain never ended with four sites: each other site waited to hold *all* of the drained site's blocks.
+- An overdue offer always went to the first other site, and a failed check at publication asked all remaining sites to copy the block.
+- Relayed reports grow with the square of the site count. Above three sites, a poll omits those heard directly within 1 s.
+- A frozen view had no counts for a site that was added later, and the totals omitted one that had left the file.
+
+Two sites with a third, registry-only voter were not built. The fence timer needs a third site's reports, and nothing can be accepted
+while one of two storing sites is away, so that voter would only keep operators' commands working.

@@ -1,0 +1,151 @@
+"""R25: the conditions and effects of adding, rebuilding and retiring a site."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.replicas import find_underreplicated_blocks
+from skyledger.ledger.state import Ledger
+from skyledger.protocol.control import AddSite, AuditRecord, RebuildSite, RetireSite, SiteChange
+from skyledger.protocol.ledger import CheckpointBlock, FormSite, Proposal, SiteModes, SiteRecord
+from skyledger.protocol.records import REQUIRED_SITE_COUNT, BlockRecord, MoveReason, OwnershipEvent
+
+
+def find_proposer_refusal(modes: SiteModes, proposal: Proposal) -> str | None:
+    """R25.1: the machines of a rebuilt or retired site change nothing."""
+    record = modes.get_record(proposal.site)
+    may_act = isinstance(proposal.command, FormSite) or not record.awaits_formation
+    if may_act and record.admits_incarnation(proposal.site_incarnation):
+        return None
+    return f"incarnation {proposal.site_incarnation} of {proposal.site} is not a member of the cluster"
+
+
+def list_void_receipts(
+    modes: SiteModes, campaign: Campaign, proposer: str, items: Iterable[CheckpointBlock]
+) -> list[int]:
+    """R25.1: return the unaccepted blocks whose receipts are from another incarnation of a second site."""
+    return [
+        item.seal.manifest.block
+        for item in items
+        if item.receipt.site != proposer
+        and not modes.get_record(item.receipt.site).admits_incarnation(item.receipt.site_incarnation)
+        and item.seal.manifest.block not in campaign.accepted_blocks
+    ]
+
+
+def is_applied(modes: SiteModes, change: SiteChange) -> bool:
+    record = modes.get_record(change.site)
+    return (record.incarnation, record.is_retired) == (change.incarnation, isinstance(change, RetireSite))
+
+
+def find_refusal(ledger: Ledger, change: SiteChange) -> str | None:
+    """Return why `change`, which is not yet applied, is void."""
+    site, record = change.site, ledger.site_modes.get_record(change.site)
+    if change.incarnation != record.incarnation + (not isinstance(change, RetireSite)):
+        return f"site {site} has changed meanwhile, and is now incarnation {record.incarnation}"
+    match change:
+        case RetireSite():
+            return _find_retirement_refusal(ledger, site)
+        case AddSite() if not record.is_retired and (record.incarnation or _has_results(ledger, site)):
+            return f"site {site} is a member already; if it has lost its data, run `skyledger site rebuild`"
+        case RebuildSite() if record.is_retired:
+            return f"site {site} is retired; `skyledger site add {site}` returns it"
+        case RebuildSite():
+            return _find_rebuild_refusal(ledger, change)
+    return None
+
+
+def apply_change(ledger: Ledger, audit_record: AuditRecord, change: SiteChange) -> None:
+    site, modes, latest = change.site, ledger.site_modes, ledger.latest_campaign
+    is_retired = isinstance(change, RetireSite)
+
+    def update_sites(sites: tuple[str, ...], *, includes_site: bool) -> tuple[str, ...]:
+        return tuple(sorted({*sites, site} if includes_site else {*sites} - {site}))
+
+    ledger.site_modes = SiteModes(
+        # The new registry ends this fence by itself, with a `Rejoin`, which needs a campaign.
+        silent=update_sites(modes.silent, includes_site=latest is not None and not is_retired),
+        fenced=update_sites(modes.fenced, includes_site=is_retired),
+        drained=update_sites(modes.drained, includes_site=False),
+        records=modes.records | {site: SiteRecord(change.incarnation, is_retired=is_retired)},
+    )
+    for campaign in ledger.campaigns.values():
+        for record in [campaign.records[block] for block in campaign.held_blocks.get(site, ())]:
+            holders = tuple(holder for holder in record.holders if holder != site)
+            campaign.put_record(replace(record, holders=holders), ledger.sequence)
+    if latest is None:
+        return
+    latest.append_action(audit_record, ledger.sequence)
+    if blocks := _list_open_blocks(ledger, site):
+        records = [BlockRecord(block, site, latest.records[block].epoch + 1) for block in blocks]
+        for record in records:
+            latest.put_record(record, ledger.sequence)
+        event = OwnershipEvent(audit_record.time, MoveReason.LOSS, site, records, len(latest.actions))
+        latest.append_event(event, ledger.sequence)
+
+
+def record_formation(ledger: Ledger, site: str, token: str) -> str | None:
+    """Return a refusal if other nodes have formed this incarnation, which two registries must not share."""
+    modes, record = ledger.site_modes, ledger.site_modes.get_record(site)
+    if record.awaits_formation:
+        ledger.site_modes = replace(
+            modes, records=modes.records | {site: replace(record, formation_token=token)}
+        )
+    elif record.formation_token != token:
+        return f"incarnation {record.incarnation} of {site} has already formed on other directories"
+    return None
+
+
+def _find_rebuild_refusal(ledger: Ledger, change: RebuildSite) -> str | None:
+    site, fenced_sites = change.site, ledger.site_modes.all_fenced
+    if site not in fenced_sites and _list_open_blocks(ledger, site):
+        return _describe_missing_fence(site)
+    lost_count = _count_dependent_blocks(ledger, site, fenced_sites, 1)
+    if lost_count > change.lost_block_count:
+        return (
+            f"{lost_count:,} accepted block(s) are held by {site} and by no other site without a fence. "
+            f"Return their other holders to service, restore {site} from a backup, or confirm that they may "
+            f"be lost with --confirm-lost-blocks {lost_count}"
+        )
+    return None
+
+
+def _find_retirement_refusal(ledger: Ledger, site: str) -> str | None:
+    if ledger.campaigns and site not in ledger.out_of_service_sites:
+        return (
+            f"site {site} is in service; drain it, or run `skyledger site fence {site} --yes` if it is gone"
+        )
+    if blocks := _list_open_blocks(ledger, site):
+        return f"site {site} still owns {len(blocks):,} unaccepted block(s)"
+    if count := _count_dependent_blocks(ledger, site, ledger.out_of_service_sites, REQUIRED_SITE_COUNT):
+        return f"{count:,} accepted block(s) of {site} are not yet at {REQUIRED_SITE_COUNT} other sites"
+    return None
+
+
+def _describe_missing_fence(site: str) -> str:
+    return (
+        f"site {site} is not fenced, and a rebuild revokes its unaccepted results; "
+        f"`skyledger site fence {site}` shows that cost"
+    )
+
+
+def _count_dependent_blocks(ledger: Ledger, site: str, absent_sites: Iterable[str], holder_count: int) -> int:
+    """Count the blocks of `site` that fewer than `holder_count` other sites hold, without `absent_sites`."""
+    excluded_sites = {site, *absent_sites}
+    return sum(
+        campaign.held_blocks.get(site, BitMap()).intersection_cardinality(
+            find_underreplicated_blocks(campaign, excluded_sites, {}, holder_count)
+        )
+        for campaign in ledger.campaigns.values()
+    )
+
+
+def _has_results(ledger: Ledger, site: str) -> bool:
+    return any(campaign.held_blocks.get(site) for campaign in ledger.campaigns.values())
+
+
+def _list_open_blocks(ledger: Ledger, site: str) -> list[int]:
+    latest = ledger.latest_campaign
+    return latest.list_unaccepted_blocks(site) if latest and not latest.is_closed else []

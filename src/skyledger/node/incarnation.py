@@ -1,0 +1,69 @@
+"""R25: what a registry node asks the ledger about its site's incarnation."""
+
+import asyncio
+import contextlib
+import time
+from typing import Any
+
+from skyledger.config.cluster import ClusterConfig
+from skyledger.ledger.machine import LedgerMachine
+from skyledger.net.leader import LeaderClient
+from skyledger.net.rpc import Network, RpcError
+from skyledger.protocol.deployment import Stamp
+from skyledger.protocol.ledger import PROPOSE_COMMAND, READ_SITE_MODES, FormSite, Proposal, SiteModes
+from skyledger.raft.group import RaftGroup
+from skyledger.system.errors import NodeRefusedError
+
+LEDGER_TIMEOUT_S = 10.0
+POLL_INTERVAL_S = 5.0
+
+
+async def claim_formation(cluster: ClusterConfig, network: Network, stamp: Stamp) -> str | None:
+    """Return what to wait for, unless the ledger lets the nodes with this `formation_token` form the site."""
+    site, incarnation = network.identity.site, stamp.site_incarnation
+    # This node's own peers are not running yet.
+    ledger = LeaderClient(
+        network, [node for node in cluster.list_ledger_nodes(site) if cluster.nodes[node].site != site]
+    )
+    try:
+        record = (await ledger.call(READ_SITE_MODES, None, timeout_s=LEDGER_TIMEOUT_S)).get_record(site)
+        if record.admits_incarnation(incarnation) and record.formation_token in ("", stamp.formation_token):
+            proposal = Proposal(
+                site, time.time(), FormSite(stamp.formation_token), site_incarnation=incarnation
+            )
+            decision = await ledger.call(PROPOSE_COMMAND, proposal, timeout_s=LEDGER_TIMEOUT_S)
+            return decision.refusal and f"the operator: {decision.refusal}"
+    except RpcError:
+        return "a ledger quorum of the other sites"
+    if incarnation > record.incarnation:
+        return f"`skyledger site add {site}` or `site rebuild` to commit incarnation {incarnation}"
+    return (
+        f"the operator: incarnation {incarnation} of {site} has formed on other directories, or has ended. "
+        f"Mount or restore them, or stop these nodes, empty their data and run `skyledger site rebuild`"
+    )
+
+
+async def watch_replica(network: Network, group: RaftGroup[Any], replica: LedgerMachine) -> None:
+    """Raise `NodeRefusedError` once the ledger has ended this node's incarnation of its site."""
+    while True:
+        _check_incarnation(network, replica.ledger.site_modes)
+        await group.wait_until_applied(group.applied_index + 1)
+
+
+async def watch_remote_ledger(cluster: ClusterConfig, network: Network) -> None:
+    """Like `watch_replica`, for a site that does not vote."""
+    ledger = LeaderClient(network, cluster.list_ledger_nodes(network.identity.site))
+    while True:
+        with contextlib.suppress(RpcError):
+            _check_incarnation(network, await ledger.call(READ_SITE_MODES, None, timeout_s=LEDGER_TIMEOUT_S))
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def _check_incarnation(network: Network, modes: SiteModes) -> None:
+    site, incarnation = network.identity.site, network.validator.hello.site_incarnation
+    if (record := modes.get_record(site)).has_ended_incarnation(incarnation):
+        fate = "retired" if record.is_retired else f"replaced by incarnation {record.incarnation}"
+        raise NodeRefusedError(
+            f"incarnation {incarnation} of {site} was {fate}; stop this machine's nodes. To use it again, "
+            "move its data directories away and install the current cluster file"
+        )
