@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from skyledger.formats.manifest import Manifest, list_packs, read_output_locations
-from skyledger.formats.rows import Outcomes, Provenance
+from skyledger.formats.rows import MAX_JOINED_JOBS, Outcomes, Provenance
 from skyledger.formats.sealing import build_manifest
 from skyledger.protocol.files import DroppedRows, FileKind, FileRef, hash_manifests
 from tests.formats.builders import (
@@ -138,3 +138,17 @@ def test_dropped_rows_of_version_1_completions_stay_unknown():
     seal, manifest = build_manifest(request, [msgspec.structs.replace(first, rows=memoryview(rows)), second])
     assert [row["dropped_row_count"] for row in read_rows(manifest)] == [2, None, 7]
     assert (seal.dropped_rows, Manifest(manifest).count_dropped_rows()) == (DroppedRows(9, 1, False), None)
+
+
+def test_outputs_are_located_in_joined_and_in_separate_packs():
+    job_count = MAX_JOINED_JOBS + 4
+    results = [complete_jobs([0, 1, 2]), complete_jobs(range(3, job_count))]
+    files = {file: contents for _, packs in results for file, contents in packs}
+    assert [file.kind for file in files] == [FileKind.INPUT, FileKind.INPUT, FileKind.INTERMEDIATE]
+    _, manifest = build_manifest(make_seal_request(job_count), [completion for completion, _ in results])
+    locations = read_output_locations(manifest, NAMES)
+    for name in NAMES:
+        for job in range(job_count):
+            if expected := make_output(name, job, "a"):
+                pack, offset, size = locations.get_range(name, job)
+                assert files[pack][offset : offset + size] == expected

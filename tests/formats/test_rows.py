@@ -22,16 +22,21 @@ from tests.formats.builders import PIPELINE, complete_jobs, make_outcomes, make_
 from tests.stages import IMAGE_STAGE
 
 
-def test_pack_holds_each_output_contiguously_in_job_order():
+@pytest.mark.parametrize("exceeded_limit", [None, "MAX_JOINED_BYTES", "MAX_JOINED_JOBS"])
+def test_pack_holds_each_output_contiguously_in_job_order(monkeypatch, exceeded_limit):
+    if exceeded_limit:
+        monkeypatch.setattr(f"skyledger.formats.rows.{exceeded_limit}", 2)
     completion, packs = complete_jobs([5, 0, 2])
 
     def join_outputs(*names):
         return b"".join(make_output(name, job, "a") for name in names for job in (0, 2, 5))
 
-    assert {file.kind: contents for file, contents in packs} == {
-        FileKind.INPUT: join_outputs("image"),
-        FileKind.INTERMEDIATE: join_outputs("variance", "mask", "psf", "sources"),
-    }
+    inputs, intermediates = join_outputs("image"), join_outputs("variance", "mask", "psf", "sources")
+    assert {file.kind: contents for file, contents in packs} == (
+        {FileKind.INPUT: inputs, FileKind.INTERMEDIATE: intermediates}
+        if exceeded_limit
+        else {FileKind.INPUT: inputs + intermediates}
+    )
     assert [file.digest for file in completion.packs] == [hashlib.sha256(data).digest() for _, data in packs]
     assert validate_completion(completion, 6, PIPELINE, IMAGE_STAGE) == BitMap([0, 2, 5])
 
@@ -72,6 +77,7 @@ def test_invalid_job_lists_are_rejected(jobs):
 
 COMPLETION, _ = complete_jobs([0, 1, 2])
 ROWS = decode_rows(COMPLETION.rows)
+INPUT_BYTES = sum(len(make_output("image", job, "a")) for job in range(3))
 
 
 @pytest.mark.parametrize(
@@ -87,7 +93,9 @@ ROWS = decode_rows(COMPLETION.rows)
         ({"rows": encode_rows(replace(ROWS, exclusions={3: "other job"}))}, "exclusions"),
         ({"rows": encode_rows(replace(ROWS, exclusions={-1: "negative job"}))}, "exclusions"),
         ({"rows": encode_rows(replace(ROWS, string_ids=["one"]))}, "string_ids"),
-        ({"packs": COMPLETION.packs[:1]}, "packs have sizes"),
+        ({"packs": []}, "packs have sizes"),
+        ({"packs": [replace(COMPLETION.packs[0], kind=FileKind.INTERMEDIATE)]}, "packs have sizes"),
+        ({"packs": [replace(COMPLETION.packs[0], size=INPUT_BYTES)]}, "packs have sizes"),
         ({"packs": COMPLETION.packs * 2}, "packs have sizes"),
         ({"packs": [replace(pack, size=pack.size + 1) for pack in COMPLETION.packs]}, "packs have sizes"),
         ({"packs": [replace(pack, digest=b"short") for pack in COMPLETION.packs]}, "digest of 5 bytes"),

@@ -136,6 +136,7 @@ def _draw_graph_settings(settings: Settings) -> Settings:
     graph = random.choice(list(GRAPHS.values())) if random.random() < NAMED_GRAPH_RATE else draw_graph(random)
     return replace(
         settings,
+        max_joined_bytes=Random(f"joined-{settings.seed}").choice((0, 100, 1 << 16)),
         stage_graph=graph,
         shares=(*settings.shares, *(share * max(settings.shares) for share in further_shares)),
         registry_count=3,

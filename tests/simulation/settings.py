@@ -113,6 +113,7 @@ class Settings:
     max_logged_row_bytes: int = MAX_LOGGED_ROW_BYTES  # Workers write larger rows to the spools.
     max_flat_files: int = MAX_FLAT_FILES  # A store keeps further files in subdirectories.
     fault_duration_scale: float | None = None  # For random faults. None draws it.
+    max_joined_bytes: int = 0  # The simulated outputs are so small that no INTERMEDIATE pack would exist.
     has_finite_capacity: bool = False  # Processes run the production transport, and all work takes time.
     has_small_constants: bool = True  # Otherwise only those that the invariants assume are replaced.
 
@@ -123,7 +124,10 @@ class Settings:
     def list_constants(self) -> dict[str, object]:
         prefixes = "" if self.has_small_constants else ASSUMED_MODULES
         constants = {name: value for name, value in SMALL_CONSTANTS.items() if name.startswith(prefixes)}
-        return constants | {"skyledger.store.directory.MAX_FLAT_FILES": self.max_flat_files}
+        return constants | {
+            "skyledger.store.directory.MAX_FLAT_FILES": self.max_flat_files,
+            "skyledger.formats.rows.MAX_JOINED_BYTES": self.max_joined_bytes,
+        }
 
     def build_cluster_config(self) -> ClusterConfig:
         return ClusterConfig(

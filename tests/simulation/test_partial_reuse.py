@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import hashlib
 from unittest import mock
 
 import numpy as np
@@ -9,12 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.config.campaign import Policy
+from skyledger.formats.manifest import read_output_locations
 from skyledger.plan.builder import assemble_plan
+from skyledger.protocol.files import FileKind
 from skyledger.registry.checkpoints import CheckpointPlanner
 from tests.simulation.scripting import simulate_cluster
 from tests.simulation.settings import LYRA, ONLY_LYRA, SKY
 from tests.simulation.successors import build_variant_plan, submit_plan
-from tests.simulation.test_successors import FAST
+from tests.simulation.test_successors import FAST, run_campaign, start_first_campaign
 
 
 @pytest.mark.slow
@@ -58,3 +61,24 @@ async def test_partly_reused_blocks_stop_at_max_unaccepted_jobs(cluster):
         )
         await asyncio.sleep(60)
         assert 0 < len(cluster.pipeline.start_counts) < changed_image_count / 2
+
+
+@pytest.mark.slow
+@simulate_cluster(**FAST, max_joined_bytes=1 << 16)
+async def test_copy_of_a_joined_pack_has_every_reused_output(cluster):
+    plan = await start_first_campaign(cluster)
+    exposures = plan.exposures.select_rows(np.arange(0, plan.exposure_count, 2))
+    successor = assemble_plan(exposures, plan.camera, SKY, plan.pipeline, plan.shards)
+    assert not {key for key in await run_campaign(cluster, "b", successor, reuse_from="a") if len(key) == 2}
+
+    files, packs = cluster.monitor.files, set()
+    for block in successor.graph.stage_blocks["image"]:
+        manifest = files.get_contents(cluster.campaign.records[block].seal.manifest)
+        locations = read_output_locations(manifest, ["image", "mask"])
+        for name, columns in locations.outputs.items():
+            for job, digest in enumerate(columns.sha256):
+                pack, offset, size = locations.get_range(name, job)
+                value = files.get_contents(pack)[offset : offset + size]
+                assert hashlib.sha256(value).digest() == digest.tobytes()
+                packs.add((name, pack.campaign, pack.kind))
+    assert ("mask", "b", FileKind.INPUT) in packs

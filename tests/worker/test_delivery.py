@@ -166,3 +166,24 @@ def test_worker_follows_the_next_campaign(create_site):
     run_simulation(run_campaigns())
     assert [item.campaign for item in site.completions] == ["next"]
     assert site.list_done_jobs() == [7]
+
+
+@pytest.mark.parametrize(("drain_at_s", "expected_job_counts"), [(None, [10, 2]), (104.5, [5, 1])])
+def test_worker_with_many_slots_gathers_results_unless_it_drains(
+    create_site, drain_at_s, expected_job_counts
+):
+    async def calibrate(job):
+        started_jobs.append(job)
+        await asyncio.sleep(99 + 1.05 * len(started_jobs))
+        return calibrate_image(job)
+
+    async def run_lease():
+        async with site.start_worker(12, drain=(drain := asyncio.Event())):
+            site.grant_lease(IMAGE_BLOCK, range(12))
+            if drain_at_s:
+                asyncio.get_running_loop().call_later(drain_at_s, drain.set)
+            await wait_until(lambda: len(site.list_done_jobs()) == 12)
+
+    site, started_jobs = create_site(calibrate), []
+    run_simulation(run_lease())
+    assert [len(BitMap.deserialize(item.jobs)) for item in site.completions[:2]] == expected_job_counts

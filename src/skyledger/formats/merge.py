@@ -17,6 +17,7 @@ from skyledger.formats.rows_header import (
     decode_rows,
     get_output_kinds,
     get_record_dtype,
+    has_joined_packs,
     list_leaf_tables,
 )
 from skyledger.protocol.files import ExternalFile, FileKind, FileRef, hash_manifests
@@ -76,6 +77,11 @@ def merge_completions(request: SealRequest, completions: Sequence[Completion]) -
         offsets[name] = totals[winners] + (pack_sizes[kind] - totals[boundaries[:-1]])[source_index]
         pack_sizes[kind] += np.diff(totals[boundaries])
         has_bytes[kind] |= sizes[winners] > 0
+
+    if FileKind.INPUT in pack_sizes:
+        shifts = (pack_sizes[FileKind.INPUT] * list(map(has_joined_packs, completions)))[source_index]
+        for name in (name for name, kind in kinds.items() if kind == FileKind.INTERMEDIATE):
+            offsets[name] += shifts
 
     packs, pack_index = _index_packs(completions, source_index, has_bytes)
     exclusions = {
@@ -163,8 +169,9 @@ def _index_packs(
     for kind, is_used in has_bytes.items():
         index_by_source = np.full(len(completions), NO_PACK, np.int32)
         for source in np.flatnonzero(np.bincount(source_index[is_used])).tolist():
+            is_joined = kind == FileKind.INTERMEDIATE and has_joined_packs(completions[source])
             for pack in completions[source].packs:
-                if pack.kind == kind:
+                if pack.kind == (FileKind.INPUT if is_joined else kind):
                     index_by_source[source] = packs.setdefault(pack, len(packs))
         pack_index[kind] = np.where(is_used, index_by_source[source_index], np.int32(NO_PACK))
     return list(packs), pack_index

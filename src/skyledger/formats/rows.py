@@ -32,6 +32,10 @@ from skyledger.specs.stages import Stage
 from skyledger.system.disk import Buffer
 from skyledger.system.text import truncate_text
 
+# Joined outputs cross links with their INPUT pack, so they must cost less than the file that they save.
+MAX_JOINED_BYTES = 64 << 10
+MAX_JOINED_JOBS = 16
+
 
 @dataclass(frozen=True, slots=True)
 class Provenance:
@@ -110,6 +114,10 @@ def build_completion(
         if data:
             segments.setdefault(kind, []).append(data)
             value_digests[kind, sizes.item(0)] = records["sha256"][0, index].tobytes()
+
+    is_small = sum(map(len, segments.get(FileKind.INTERMEDIATE, ()))) <= MAX_JOINED_BYTES
+    if is_small and len(jobs) <= MAX_JOINED_JOBS and FileKind.INPUT in segments:
+        segments[FileKind.INPUT] += segments.pop(FileKind.INTERMEDIATE, ())
 
     packs: list[tuple[FileRef, Buffer]] = []
     for kind, pack_segments in segments.items():

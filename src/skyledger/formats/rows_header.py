@@ -2,7 +2,8 @@
 
 `rows` is `ROWS_MAGIC`, then a MessagePack `Rows`. Each job has one fixed-width record, so that a store
 merges thousands of small completions with one concatenation. Offsets are not stored: a pack holds its
-outputs in the stage's order, each with its values in job order.
+outputs in the stage's order, each with its values in job order. A completion may append its INTERMEDIATE
+pack to its INPUT pack.
 """
 
 import enum
@@ -143,6 +144,12 @@ def get_output_kinds(pipeline: PipelineSpec, stage: Stage) -> dict[str, FileKind
     return {name: kinds.get(name, FileKind.INTERMEDIATE) for name in spec.outputs}
 
 
+def has_joined_packs(completion: Completion) -> bool:
+    """Return whether any INTERMEDIATE outputs of `completion` follow the others in its INPUT pack."""
+    kinds = [pack.kind for pack in completion.packs]
+    return FileKind.INPUT in kinds and FileKind.INTERMEDIATE not in kinds
+
+
 def encode_rows(rows: Rows) -> memoryview:
     return memoryview(ROWS_MAGIC + msgspec.msgpack.encode(rows))
 
@@ -206,6 +213,8 @@ def validate_completion(
     for kind, size in zip(kinds.values(), sizes_by_output.sum(axis=1).tolist(), strict=True):
         if size:
             pack_sizes[kind] = pack_sizes.get(kind, 0) + size
+    if has_joined_packs(completion) and FileKind.INPUT in pack_sizes:
+        pack_sizes[FileKind.INPUT] += pack_sizes.pop(FileKind.INTERMEDIATE, 0)
     _validate_packs(completion, pack_sizes)
     return jobs
 

@@ -82,11 +82,15 @@ class PackAdopter:
 
     def _copy_values(self, index: int, contents: bytes, is_reused: BoolArray) -> tuple[PackCopy, bytes]:
         source, request = self._source, self._request
-        columns, jobs = np.nonzero((self._pack_indexes == index) & is_reused)
-        names = list(source.pack_columns.values())[columns[0]]
+        is_copied = (self._pack_indexes == index) & is_reused  # A joined pack is in two pack columns.
+        values = [
+            (name, jobs)
+            for names, jobs in zip(source.pack_columns.values(), is_copied, strict=True)
+            for name in names
+        ]
         offsets, sizes = (
             np.concatenate(
-                [convert_to_numpy(source.table[f"{name}_{key}"], np.int64)[jobs] for name in names]
+                [convert_to_numpy(source.table[f"{name}_{key}"], np.int64)[jobs] for name, jobs in values]
             )
             for key in ("offset", "size")
         )

@@ -103,6 +103,7 @@ class CampaignRunner:
     def start_drain(self) -> None:
         self._is_draining = True
         self._slots.runner.start_drain()
+        self._outbox.start_drain()
         self._return_unstarted_jobs()
 
     def build_poll(self, request: PollRequest) -> PollRequest:

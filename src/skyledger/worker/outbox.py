@@ -43,6 +43,9 @@ from skyledger.worker.row_replication import Receipts
 logger = logging.getLogger(__name__)
 
 FLUSH_DELAY_S = 1.0
+# A worker with this many slots waits for that fraction of a job's duration, in which another job ends.
+GATHERING_SLOT_COUNT = 10
+MAX_FLUSH_DELAY_S = 60.0
 FLUSH_BYTES = 16 << 20
 MAX_DELIVERY_DELAY_S = 2.0  # A worker with older results, and one result for each slot, asks for no lease.
 # No job starts above either limit. A longer queue would only delay sealing, and with it the patch jobs.
@@ -110,6 +113,8 @@ class Outbox:
         self._unreported_bytes = 0
         self._unreported_job_count = 0
         self._is_schema_final = False
+        is_gathering = context.slot_count >= GATHERING_SLOT_COUNT
+        self._max_flush_delay_s = MAX_FLUSH_DELAY_S if is_gathering else FLUSH_DELAY_S
         self._store_generation: StoreGeneration | None = None
         self.has_capacity = asyncio.Event()
         self.has_capacity.set()
@@ -161,10 +166,10 @@ class Outbox:
             lease.inputs_digest,
             self._hash_pipeline(lease),
         )
-        buffer = self._open_buffer(key)
+        buffer = self._open_buffer(key, job_seconds)
         if buffer.row_count + len(results.indexes) > MAX_COMPLETION_JOBS:
             self._flush_buffer(key)
-            buffer = self._open_buffer(key)
+            buffer = self._open_buffer(key, job_seconds)
         self._add_backlog(
             len(results.indexes), buffer.add_results(lease, results, job_seconds, finished_at or time.time())
         )
@@ -174,6 +179,12 @@ class Outbox:
     def add_cancelled_seconds(self, slot_seconds: float) -> None:
         self._cancelled_seconds += slot_seconds
         self._has_unsuccessful_work.set()
+
+    def start_drain(self) -> None:
+        """The worker may be killed at any time from now on."""
+        self._max_flush_delay_s = FLUSH_DELAY_S
+        for key in list(self._buffers):
+            self._flush_buffer(key)
 
     def flush_block(self, block: int) -> None:
         for key in [key for key in self._buffers if key[0] == block]:
@@ -193,9 +204,10 @@ class Outbox:
     def _get_record_detail(self, block: int) -> RecordDetail:
         return self._record_details.get(self._graph.get_stage_name(block), RecordDetail.FULL)
 
-    def _open_buffer(self, key: _BufferKey) -> CompletionBuffer:
+    def _open_buffer(self, key: _BufferKey, job_seconds: float) -> CompletionBuffer:
         if key not in self._buffers:
-            timer = asyncio.get_running_loop().call_later(FLUSH_DELAY_S, self._flush_buffer, key)
+            delay_s = min(max(FLUSH_DELAY_S, job_seconds / GATHERING_SLOT_COUNT), self._max_flush_delay_s)
+            timer = asyncio.get_running_loop().call_later(delay_s, self._flush_buffer, key)
             block, _, _, record, *_ = key
             buffer = CompletionBuffer(
                 self._graph.get_stage_name(block), record, self._get_record_detail(block)
