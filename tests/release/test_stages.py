@@ -13,8 +13,9 @@ import requests
 from msgspec.structs import replace
 
 from skyledger.formats.manifest import HEADER_KEY
-from skyledger.protocol.release import CandidateSelection
+from skyledger.protocol.release import CandidateSelection, trim_records
 from skyledger.release import building
+from skyledger.release.environments import scan_uses
 from skyledger.release.export import export_release
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
@@ -238,3 +239,18 @@ def test_server_has_every_stages_tables_and_outputs(stage_campaign, stage_releas
     )
     assert "all of its 24 jobs, through stage fit" in object_page
     assert 'href="outputs/fit/zero_points.json"' in object_page
+
+
+def test_uses_in_seals_equal_those_in_manifests(stage_campaign, monkeypatch):
+    monkeypatch.setattr("skyledger.protocol.release.MAX_REQUEST_USES", 5)
+    records = asyncio.run(stage_campaign.get_records())
+    trimmed = trim_records(records)
+    assert sum(len(item.seal.software_uses or ()) for item in trimmed.blocks) == 5
+    assert all(item.seal.software_uses is not None for item in records.blocks)
+    expected = asyncio.run(scan_uses(None, records, []))  # It reads no store.
+    assert expected and asyncio.run(scan_uses(stage_campaign.stores, trimmed, [])) == expected
+
+
+def test_stores_read_only_the_digests_of_other_shards_inputs(stage_campaign, stage_release, monkeypatch):
+    monkeypatch.setattr("skyledger.release.sparse_copy.FIRST_READ_BYTES", 8)
+    assert asyncio.run(verify_stored_release(stage_campaign))[0] == verify_release(stage_release)

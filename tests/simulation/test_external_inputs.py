@@ -20,7 +20,7 @@ from tests.simulation.settings import NORTHMOOR, SITES
 
 @pytest.mark.slow
 @mock.patch("skyledger.formats.sealing.ROW_GROUP_JOBS", 2)
-@mock.patch("skyledger.release.trace.extraction.FIRST_READ_BYTES", 8)
+@mock.patch("skyledger.release.sparse_copy.FIRST_READ_BYTES", 8)
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_stores_find_the_readers_of_a_file_by_path_or_digest(cluster: SimulatedCluster) -> None:
     with tempfile.TemporaryDirectory() as directory:

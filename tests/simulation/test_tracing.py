@@ -28,7 +28,7 @@ from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 
 @pytest.mark.slow
 @mock.patch("skyledger.formats.sealing.ROW_GROUP_JOBS", 2)
-@mock.patch("skyledger.release.trace.extraction.FIRST_READ_BYTES", 8)
+@mock.patch("skyledger.release.sparse_copy.FIRST_READ_BYTES", 8)
 @simulate_cluster(pipeline={"job_seconds": 0.1})
 async def test_trace_reads_parts_of_manifests_at_any_live_site(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()

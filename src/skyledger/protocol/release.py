@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
@@ -13,6 +14,7 @@ from skyledger.protocol.software import NO_WAIVERS, SoftwareUse, Waivers
 from skyledger.specs.pipeline import PipelineSpec
 
 OBJECTS_PER_PATCH = 1 << 32  # object_id is the patch, then the row's index in its leaf.
+MAX_REQUEST_USES = 100_000  # Up to 20 MB. A build reads the manifests of the other blocks instead.
 MAX_KEY = (1 << 64) - 1  # The highest key of an entry in `formats.file_index`.
 
 
@@ -39,6 +41,19 @@ class BuildRequest(Message, frozen=True):
     stale_sites: list[str]
     is_check_only: bool
     waivers: Waivers = NO_WAIVERS
+
+
+def trim_records(records: CampaignRecords) -> CampaignRecords:
+    """Drop what a build can do without, because a `BuildRequest` must fit one message."""
+    blocks, remaining_use_count = [], MAX_REQUEST_USES
+    for record in records.blocks:
+        if seal := record.seal:
+            remaining_use_count -= len(seal.software_uses or ())
+            uses = seal.software_uses if remaining_use_count >= 0 else None
+            blocks.append(replace(record, seal=replace(seal, usage=None, software_uses=uses)))
+        else:
+            blocks.append(record)
+    return replace(records, blocks=blocks)
 
 
 class UseTotal(NamedTuple):

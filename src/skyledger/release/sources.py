@@ -6,6 +6,10 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Protocol
 
+import pyarrow as pa
+
+from skyledger.formats.manifest import Manifest
+from skyledger.formats.row_groups import RowGroups
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.release import AcceptedBlock
 from skyledger.release import layout
@@ -13,6 +17,7 @@ from skyledger.release.archives import ArchivePart, read_archive_part
 from skyledger.release.collection.directory import read_file_ranges
 from skyledger.release.collection.model import Collection
 from skyledger.release.layout import PublishedOutput
+from skyledger.release.sparse_copy import SparseCopy
 from skyledger.store.client import StoreClient
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import SkyledgerError
@@ -21,13 +26,16 @@ from skyledger.system.errors import SkyledgerError
 class ReleaseSource(Protocol):
     async def read_manifest(self, block: int) -> Buffer: ...
 
+    async def read_columns(self, block: int, names: Sequence[str]) -> pa.Table:
+        """Read part of a manifest, without checking its SHA-256. Whoever reads all of it does."""
+
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]: ...
 
     async def read_archive_part(self, block: int, part: ArchivePart) -> Buffer: ...
 
 
 class StoreSource:
-    """Checks the SHA-256 of everything that it returns."""
+    """Checks the SHA-256 of every manifest and output that it returns."""
 
     def __init__(self, stores: StoreClient, blocks: Iterable[AcceptedBlock]) -> None:
         self._stores = stores
@@ -36,6 +44,13 @@ class StoreSource:
     async def read_manifest(self, block: int) -> Buffer:
         accepted = self._blocks[block]
         return await self._stores.read_file(accepted.seal.manifest, accepted.holders)
+
+    async def read_columns(self, block: int, names: Sequence[str]) -> pa.Table:
+        accepted = self._blocks[block]
+        copy = SparseCopy(self._stores, accepted.seal.manifest, accepted.holders)
+        manifest = await copy.open_manifest()
+        await copy.load_ranges(RowGroups(manifest).locate_columns(names))
+        return await asyncio.to_thread(manifest.read_columns, names)
 
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:
         return await read_outputs(self._stores, outputs, self._blocks[block].holders)
@@ -55,8 +70,14 @@ class DirectorySource:
         self._collection = collection
 
     async def read_manifest(self, block: int) -> Buffer:
-        path = layout.format_manifest_path(block, self._graph.get_stage(block))
-        return (self._directory / path).read_bytes()
+        return self._get_manifest_path(block).read_bytes()
+
+    async def read_columns(self, block: int, names: Sequence[str]) -> pa.Table:
+        with pa.memory_map(str(self._get_manifest_path(block))) as file:
+            return Manifest(file.read_buffer()).read_columns(names)
+
+    def _get_manifest_path(self, block: int) -> Path:
+        return self._directory / layout.format_manifest_path(block, self._graph.get_stage(block))
 
     async def read_outputs(self, block: int, outputs: Sequence[PublishedOutput]) -> list[Buffer]:
         ranges = [(*item.locate_file(self._collection), item.size) for item in outputs]

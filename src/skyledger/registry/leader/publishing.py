@@ -14,7 +14,7 @@ from skyledger.protocol.ledger import AddHolder, CreateCampaign, Publish, Receip
 from skyledger.protocol.operator import PublishReply, PublishRequest, SubmitRequest
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.records import REQUIRED_SITE_COUNT
-from skyledger.protocol.release import BuildRequest
+from skyledger.protocol.release import BuildRequest, trim_records
 from skyledger.protocol.sites import CONFIRM_FILES, ConfirmRequest
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.campaign import SiteCampaign
@@ -184,9 +184,8 @@ class Publisher:
         if release := campaign.ledger.header.release:
             return PublishReply(release=release)
         stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
-        build_request = BuildRequest(
-            collect_records(campaign), stale_sites, request.is_check_only, request.waivers
-        )
+        records = await asyncio.to_thread(trim_records, collect_records(campaign))
+        build_request = BuildRequest(records, stale_sites, request.is_check_only, request.waivers)
         try:
             return await self._context.stores.build_release(build_request)
         except RpcError as error:

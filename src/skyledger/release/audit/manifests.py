@@ -29,25 +29,27 @@ class ManifestAuditor:
         self._result = result
         self._outputs: dict[int, OutputLocations] = {}  # By block. They have only digests and exclusions.
 
-    def add_manifest(self, block: int, manifest: Manifest) -> None:
-        """Keep the digests that later stages read, and check and count the jobs if this audit must.
+    def list_digest_columns(self, block: int) -> list[str]:
+        """Return the columns that `add_digests` needs: those of the outputs that later stages read."""
+        names = self._plan.pipeline.list_read_outputs(self._plan.graph.get_stage(block))
+        return [f"{name}_sha256" for name in names]
 
-        Call it for a block's inputs first. Raises `ValueError` for the first discrepancy.
-        """
-        pipeline, stage = self._plan.pipeline, self._plan.graph.get_stage(block)
-        if self._audit.blocks[block].is_counted:
-            self._check_header(block, manifest)
-            self._check_jobs(block, stage, manifest)
-        if names := pipeline.list_read_outputs(stage):
-            columns = manifest.read_columns([f"{name}_sha256" for name in names]).columns
-            unused = np.empty(0, np.int64)
-            outputs = {
-                name: OutputColumns(
-                    np.empty(0, np.int32), unused, unused, convert_to_numpy(column, DIGEST_DTYPE)
-                )
-                for name, column in zip(names, columns, strict=True)
-            }
-            self._outputs[block] = OutputLocations([], get_null_mask(columns[0]), outputs)
+    def add_digests(self, block: int, table: pa.Table) -> None:
+        unused = np.empty(0, np.int64)
+        outputs = {
+            name.removesuffix("_sha256"): OutputColumns(
+                np.empty(0, np.int32), unused, unused, convert_to_numpy(table[name], DIGEST_DTYPE)
+            )
+            for name in table.column_names
+        }
+        self._outputs[block] = OutputLocations([], get_null_mask(table[0]), outputs)
+
+    def check_manifest(self, block: int, manifest: Manifest) -> None:
+        """Check and count the jobs, once its inputs are added. Raises `ValueError` for a discrepancy."""
+        self._check_header(block, manifest)
+        self._check_jobs(block, self._plan.graph.get_stage(block), manifest)
+        if names := self.list_digest_columns(block):
+            self.add_digests(block, manifest.read_columns(names))
 
     def _check_jobs(self, block: int, stage: Stage, manifest: Manifest) -> None:
         table = manifest.read_all_columns()

@@ -88,9 +88,14 @@ class _ShardAuditor:
 
     async def _check_block(self, block: int) -> None:
         with self._record_problem(self._format_manifest_path(block)):
+            if not self._audit.blocks[block].is_counted:  # An exposure's images are in a dozen shards.
+                table = await self._source.read_columns(block, self._manifests.list_digest_columns(block))
+                self._result.read_bytes += table.nbytes
+                await self._run_check(self._manifests.add_digests, block, table)
+                return
             manifest, stage = await self._read_manifest(block), self._graph.get_stage(block)
-            await self._run_check(self._manifests.add_manifest, block, manifest)
-            if self._audit.blocks[block].is_counted and self._settings.has_published_outputs(stage):
+            await self._run_check(self._manifests.check_manifest, block, manifest)
+            if self._settings.has_published_outputs(stage):
                 await self._check_outputs(block, stage, manifest)
 
     async def _check_outputs(self, block: int, stage: Stage, manifest: Manifest) -> None:

@@ -1,8 +1,6 @@
 """A store's side of a row query. It reads only the footer, the key columns and the selected row groups."""
 
 import asyncio
-import mmap
-from collections.abc import Sequence
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -16,7 +14,7 @@ from skyledger.formats.records import (
     select_rows,
 )
 from skyledger.formats.reused_rows import SourceRows
-from skyledger.formats.row_groups import RowGroups, get_footer_size
+from skyledger.formats.row_groups import RowGroups
 from skyledger.formats.rows_header import decode_rows, encode_rows
 from skyledger.formats.sealing import build_manifest
 from skyledger.net.leader import LeaderClient
@@ -26,13 +24,13 @@ from skyledger.protocol.storage import READ_ROWS, RowsRequest, SealRequest
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.trace import QUERY_TIMEOUT_S, JobRecord, RowExtraction, SelectedRows
 from skyledger.protocol.work import Completion
+from skyledger.release.sparse_copy import SparseCopy
 from skyledger.software.records import MAX_RECORD_COUNT, Record
 from skyledger.software.search import RecordSearch, search_record
 from skyledger.store.client import StoreClient
 from skyledger.store.sealing import read_sources
 from skyledger.system.concurrency import gather_results
 
-FIRST_READ_BYTES = 256 << 10  # The whole of most patch manifests, and the footer of most others.
 MAX_CONCURRENT_EXTRACTIONS = 4
 
 
@@ -63,10 +61,8 @@ class RowExtractor:
             raise RpcError(ErrorCode.INVALID, message) from error
 
     async def _read_manifest_rows(self, file: FileRef, extraction: RowExtraction) -> SelectedRows:
-        selection, copy = extraction.selection, _SparseCopy(self._stores, file)
-        await copy.load_suffix(FIRST_READ_BYTES)
-        await copy.load_suffix(get_footer_size(copy.contents))
-        manifest = await asyncio.to_thread(Manifest, copy.contents)
+        selection, copy = extraction.selection, SparseCopy(self._stores, file)
+        manifest = await copy.open_manifest()
         groups = RowGroups(manifest)
         await copy.load_ranges(groups.locate_columns(list_index_columns(manifest, selection)))
         jobs = await asyncio.to_thread(find_jobs, manifest, selection)
@@ -107,24 +103,3 @@ def _read_completion_row(
     renumbered = replace(completion, jobs=BitMap(range(len(jobs))).serialize(), rows=encode_rows(rows))
     _, contents = build_manifest(replace(request, job_count=len(jobs)), [renumbered], sources)
     return read_records(Manifest(contents), [index])
-
-
-class _SparseCopy:
-    """A stored file of which only the loaded ranges are valid. The others are untouched virtual memory."""
-
-    def __init__(self, stores: StoreClient, file: FileRef) -> None:
-        self.contents = memoryview(mmap.mmap(-1, file.size))
-        self._stores = stores
-        self._file = file
-        self._suffix_offset = file.size
-
-    async def load_suffix(self, size: int) -> None:
-        offset = max(self._file.size - size, 0)
-        await self.load_ranges([(offset, self._suffix_offset - offset)])
-        self._suffix_offset = min(offset, self._suffix_offset)
-
-    async def load_ranges(self, ranges: Sequence[tuple[int, int]]) -> None:
-        """Load each (offset, size)."""
-        missing = [(self._file, offset, size) for offset, size in ranges if offset < self._suffix_offset]
-        for (_, offset, size), data in zip(missing, await self._stores.read_ranges(missing), strict=True):
-            self.contents[offset : offset + size] = data
