@@ -72,9 +72,11 @@ A row on an image that only the owner read is therefore no evidence against eith
 
 Without the count of lost rows, a campaign that was open at the upgrade published one row of a whole survey. It is back for jobs without a sample.
 
+A mispointed image whose jobs copy the rows near their patch looks exactly like a cone of reference stars, and the only pointing's placeholders like a list.
+Both were published without those rows. They are now refused, and the operator of a real cone or list states it with `allow_rows_outside_survey`.
+
 ## Not detected
 
-- Rows outside the survey, if an error exceeds 300 arcseconds plus the margin and jobs copy the rows near their patch, or if all jobs read the same images and return placeholders. They are counted as outside the survey.
 - In a measured table, a row of an unread image that also lies on an image that the owner read. It is counted as unconfirmed.
 - A single small loss beyond the sampled strip.
 - Before rows version 5, a loss of fewer rows than are kept, except by a job of version 4 with no row in reach.

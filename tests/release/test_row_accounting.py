@@ -116,6 +116,20 @@ def test_large_pointing_error_of_measured_positions_is_refused(tmp_path):
         SurveyCampaign(make_survey_plan(tmp_path, ISOLATED_POINTINGS), list_positions).check_account()
 
 
+def test_large_pointing_error_of_copied_nearby_sources_is_refused(tmp_path):
+    list_sources = list_image_sources({0: (400, 0)}, ISOLATED_POINTINGS)
+    plan = make_survey_plan(tmp_path, ISOLATED_POINTINGS)
+    with pytest.raises(ReleaseRefusedError, match="correct the pointings"):
+        SurveyCampaign(plan, lambda job: select_nearby(job, list_sources(job), 0.15)).check_account()
+
+
+def test_placeholder_rows_of_the_only_pointing_are_refused(tmp_path):
+    list_sources = list_image_sources({}, ISOLATED_POINTINGS, 100)
+    plan = make_survey_plan(tmp_path, ISOLATED_POINTINGS[:1])
+    with pytest.raises(ReleaseRefusedError, match=r"ra = 0\.0, dec = 0\.0.*placeholder"):
+        SurveyCampaign(plan, lambda job: np.vstack([list_sources(job), (0, 0)])).check_account()
+
+
 def test_placeholder_rows_of_isolated_images_are_no_list_of_targets(tmp_path):
     list_sources = list_image_sources({}, ISOLATED_POINTINGS, 100)
     plan = make_survey_plan(tmp_path, ISOLATED_POINTINGS)
@@ -244,7 +258,11 @@ def test_faint_sources_that_only_a_neighbor_detects_are_counted(survey_plan, sig
 
 def test_reference_stars_around_each_patch_may_lie_outside_the_survey(survey_plan):
     grid = np.stack(np.meshgrid(np.arange(149.5, 151, 0.02), np.arange(1.5, 3, 0.02)), -1).reshape(-1, 2)
-    account = SurveyCampaign(survey_plan, lambda job: select_nearby(job, grid)).check_account()
+    campaign = SurveyCampaign(survey_plan, lambda job: select_nearby(job, grid))
+    with pytest.raises(ReleaseRefusedError, match="allow_rows_outside_survey"):
+        campaign.check_account()
+    campaign.spec = replace(campaign.spec, policy=Policy(allow_rows_outside_survey=True).build_spec())
+    account = campaign.check_account()
     assert account.row_count == np.isin(compute_cells(*grid.T, ORDER), survey_plan.patches).sum()
     assert account.outside_survey_count == account.dropped_count - account.matched_count > 0
 

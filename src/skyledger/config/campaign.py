@@ -175,6 +175,7 @@ class Policy(Section, frozen=True):
     max_excluded_fraction: Fraction | None = None
     exclude_after_s: Seconds = 60.0
     allow_distant_rows: bool = False
+    allow_rows_outside_survey: bool = False
 
     def build_spec(self) -> PolicySpec:
         if self.max_excluded_fraction is not None:

@@ -70,7 +70,10 @@ async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Pla
             unlocated_count = totals.row_counts[stage.name, table + UNLOCATED_SUFFIX]
             account = replace(verdict.build_account(), unlocated_count=unlocated_count)
             is_relevant = verdict.has_positions or unlocated_count
-            return TableResult(table, account if is_relevant else None, list(verdict.list_causes()))
+            causes = list(verdict.list_causes())
+            if not records.spec.policy.allow_rows_outside_survey:
+                causes += verdict.list_unproven_causes()
+            return TableResult(table, account if is_relevant else None, causes)
 
         return await asyncio.to_thread(lambda: list(starmap(judge_table, enumerate(tables))))
 

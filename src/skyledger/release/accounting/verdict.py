@@ -5,6 +5,7 @@ A dropped row must be published by another patch, unless its owner is excluded, 
 - The table is *measured*: its jobs disagree even where they read the same images. An owner that read the
   image under a row then decides whether the row exists.
 - The table's positions do not come from the images, as in a list of targets, and the owner has no job.
+  Equal positions from different inputs prove that. Otherwise the operator must state it.
 """
 
 import math
@@ -102,7 +103,7 @@ class TableVerdict:
     def list_causes(self) -> Iterator[str]:
         """Yield each reason to refuse the release, with its remedy."""
         if self._is_misplaced.any():
-            example = self._format_example(self._is_misplaced, list(Fate)[Fate.DECLINED :])
+            example = self._format_example(self._is_misplaced, list(Fate)[Fate.DECLINED :], self._lost_counts)
             yield (
                 f"{self._subject} lacks every row of {self._format_jobs(self._is_misplaced)}, whose rows lie "
                 f"outside their patch{example}; {self._guess_cause(self._is_misplaced)}"
@@ -129,6 +130,26 @@ class TableVerdict:
             yield (
                 f"{self._describe_losses(is_selected, [Fate.DISTANT, Fate.REMOTE])}; they are beyond "
                 f"the reach of the job's images; {self._guess_cause(is_selected)}"
+            )
+
+    def list_unproven_causes(self) -> Iterator[str]:
+        """Yield a reason if rows outside the survey may come from a mispointed image, or be placeholders."""
+        counts = self._counts - self._lost_counts
+        if not (is_selected := counts[:, [*_OUTSIDE_SURVEY, Fate.REMOTE]].any(axis=1)).any():
+            return
+        jobs = self._all_jobs[self._all_jobs["has_sample"] & ~self._all_jobs["is_excluded"]]
+        order = jobs["position_digest"].argsort()
+        positions, inputs = jobs["position_digest"][order], jobs["input_digest"][order]
+        lists = positions[1:][(positions[1:] == positions[:-1]) & (inputs[1:] != inputs[:-1])]
+        queries = self._jobs["position_digest"]
+        if (
+            is_selected := is_selected & (lists.searchsorted(queries, "right") == lists.searchsorted(queries))
+        ).any():
+            example = self._format_example(is_selected, _OUTSIDE_SURVEY, counts)
+            yield (
+                f"{self._subject} lacks rows outside the survey that {self._format_jobs(is_selected)} "
+                f"returned{example}; remedy: correct the pointings or the placeholder positions, or if the "
+                "rows are targets or reference stars, set policy.allow_rows_outside_survey = true"
             )
 
     def _list_causes_by_count(self) -> Iterator[str]:
@@ -208,7 +229,7 @@ class TableVerdict:
         return result
 
     def _describe_losses(self, is_selected: BoolArray, fates: list[Fate]) -> str:
-        example = self._format_example(is_selected, fates)
+        example = self._format_example(is_selected, fates, self._lost_counts)
         return f"{self._subject} lacks rows that {self._format_jobs(is_selected)} returned{example}"
 
     def _format_jobs(self, is_selected: BoolArray) -> str:
@@ -216,8 +237,8 @@ class TableVerdict:
         listed = ", ".join(map(str, patches[:MAX_LISTED_PATCHES]))
         return f"{len(patches):,} job(s) (patch {listed}{', ...' * (len(patches) > MAX_LISTED_PATCHES)})"
 
-    def _format_example(self, is_selected: BoolArray, fates: list[Fate]) -> str:
-        jobs, columns = np.nonzero(self._lost_counts[:, fates] * is_selected[:, None])
+    def _format_example(self, is_selected: BoolArray, fates: list[Fate], counts: IntArray) -> str:
+        jobs, columns = np.nonzero(counts[:, fates] * is_selected[:, None])
         if not len(jobs):
             return ""
         cell = self._jobs["examples"].item(jobs[0], fates[columns[0]] - Fate.DECLINED)
