@@ -29,7 +29,7 @@ def test_record_that_shows_a_marker_replaces_its_conflict_by_a_warning():
     for facts, expected in (
         ({("type", "/ready"): "absent"}, []),
         (found, [FindingKind.CONFLICT]),
-        (found | {("opaque", "/ready"): MARKER_CAUSE}, [FindingKind.MARKER]),
+        (found | {("opaque", "/ready"): MARKER_CAUSE, ("polled", "/ready"): ""}, [FindingKind.MARKER]),
     ):
         record = Record(facts)
         use = SoftwareUse("lyra", "image", None, "1", record.digest, None, "worker")
