@@ -34,8 +34,8 @@ def test_pilots_start_drain_and_are_replaced(run_with_slurm, run_command, cluste
             run_with_slurm("env", *USER_DEFAULTS, *SKYLEDGER_COMMAND, *arguments).splitlines()[-1]
         )
 
-    def start_pilot():
-        [job_id] = run_pilots("--count=1", "--once", "--", "--partition=main")["pending"]
+    def start_pilot(*sbatch_options):
+        [job_id] = run_pilots("--count=1", "--once", "--", "--partition=main", *sbatch_options)["pending"]
         log_path = directory / f"logs/lyra-pilot-{job_id}.log"
         wait_until(lambda: log_path.exists() and "started" in log_path.read_text())
         return job_id
@@ -51,7 +51,7 @@ def test_pilots_start_drain_and_are_replaced(run_with_slurm, run_command, cluste
     assert run_pilots("--count=0", "--interval=0.2")["draining"] == []
     assert set(list_states()) <= {"COMPLETED", "COMPLETING"}  # Slurm cleans up after the pilot has exited.
     wait_until(lambda: list_states() == ["COMPLETED"] * 2)
-    start_pilot()
+    start_pilot("--export=NONE")
     wait_until(lambda: ".0" in run_with_slurm("squeue", "--all", "--steps", "--format=%i"))
     # The pilot must drain at the start of its GraceTime, which is an hour.
     run_with_slurm("sbatch", "--partition=urgent", "--ntasks=64", "--output=/dev/null", "--wrap=true")

@@ -105,6 +105,44 @@ def test_young_pilot_that_does_not_run_stops_no_submission(queue, state):
     assert len(queue.pilots) == 3
 
 
+@pytest.mark.parametrize("state", ["COMPLETING", "COMPLETED", "CANCELLED"])
+def test_pilots_that_end_at_once_are_reported_once_and_replaced_one_at_a_time(queue, state):
+    pool = PilotPool(queue, 4, drain_s=600)
+    pool.reconcile_queue(0)
+    for job_id in range(4):
+        queue.set_state(job_id, state, 1)
+    assert pool.reconcile_queue(10).failed == [0, 1, 2, 3]
+    assert not any(pool.reconcile_queue(now).failed for now in range(11, 60))
+    assert len(queue.pilots) == 5
+
+
+def test_pilot_that_was_told_to_drain_causes_no_backoff(queue):
+    queue.set_state(queue.submit_pilot(), "RUNNING", 10)
+    pool = PilotPool(queue, 0, drain_s=600)
+    pool.reconcile_queue(0)
+    queue.set_state(0, "COMPLETED", 12)
+    assert not pool.reconcile_queue(5).is_backing_off
+
+
+@pytest.mark.parametrize(
+    ("state", "reason", "is_replaced"),
+    [
+        ("PENDING", "launch failed requeued held", True),
+        ("PENDING", "job requeued in held state", True),
+        ("PENDING", "JobHoldMaxRequeue", True),
+        ("SPECIAL_EXIT", "", True),
+        ("PENDING", "JobHeldUser", False),
+        ("PENDING", "JobHeldAdmin", False),
+    ],
+)
+def test_pilot_that_slurm_holds_after_a_failure_is_cancelled_and_replaced(queue, state, reason, is_replaced):
+    queue.pilots.append(Pilot(0, state, 0, 3600, reason))
+    pool = PilotPool(queue, 1, drain_s=600)
+    failed_ids = [job_id for now in range(60) for job_id in pool.reconcile_queue(now).failed]
+    assert failed_ids == queue.stopped_ids == [0] * is_replaced
+    assert len(queue.pilots) == 1 + is_replaced
+
+
 def test_suspension_of_a_draining_pilot_does_not_cancel_it(queue):
     queue.set_state(queue.submit_pilot(), "RUNNING", 10)
     pool = PilotPool(queue, 0, drain_s=600)

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from skyledger.deploy.pilots import PilotPool
-from skyledger.deploy.slurm import Pilot, PilotSettings, SlurmQueue
+from skyledger.deploy.slurm import Pilot, PilotSettings, SlurmError, SlurmQueue
 from skyledger.system.errors import InputError
 from skyledger.system.limits import detect_time_limit
 
@@ -93,3 +93,28 @@ def test_restarted_command_replaces_a_pilot_that_an_earlier_one_drains(tmp_path,
     assert reconcile_queue(1, listing) == ([], [7], [8])
     assert reconcile_queue(0, "") == ([], [], [])
     assert reconcile_queue(1, listing) == ([7], [], [])  # Slurm has reused the job id.
+
+
+def write_stub(directory, name, output):
+    (directory / name).write_text(f'#!/bin/sh\necho "$@" > "$0.arguments"\nprintf -- "{output}"\n')
+    (directory / name).chmod(0o755)
+
+
+def test_banner_of_a_center_is_ignored(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    banner, queue = r"--- Caf\351 cluster ---\n12 NODES are down until 9:00\n\n", create_queue(tmp_path)
+    write_stub(tmp_path, "sbatch", rf"{banner}4711;south\nThank you\n")
+    write_stub(tmp_path, "squeue", rf"{banner}4711 RUNNING 1-00:00:05 INVALID None\n")
+    assert queue.submit_pilot() == 4711
+    assert queue.list_pilots() == [Pilot(4711, "RUNNING", 86_405, 0)]
+    write_stub(tmp_path, "sbatch", banner)
+    with pytest.raises(SlurmError, match="no line with a job id"):
+        queue.submit_pilot()
+
+
+@pytest.mark.parametrize("state", ["RUNNING", "SIGNALING", "RESIZING", "PENDING"])
+def test_only_a_pilot_that_does_not_run_is_cancelled(tmp_path, monkeypatch, state):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    write_stub(tmp_path, "scancel", "")
+    create_queue(tmp_path).stop_pilot(Pilot(7, state, 100, 3500))
+    assert ("--signal=TERM" in (tmp_path / "scancel.arguments").read_text()) == (state != "PENDING")

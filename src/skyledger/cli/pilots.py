@@ -128,7 +128,9 @@ def _print_status(status: PoolStatus, as_json: bool) -> None:
     for reason, job_ids in status.pending_reasons.items():
         line += f"; {len(job_ids)} pending: {reason}"
     if status.failed:
-        line += f"; {len(status.failed)} failed at the start: see the log of job {status.failed[0]}"
+        line += (
+            f"; {len(status.failed)} did not start or ended at once: see job {status.failed[0]} and its log"
+        )
     if status.is_backing_off:
         line += "; submitting one pilot at a time, with backoff"
     print_text(f"{time.strftime('%F %T')} {line}")

@@ -1,5 +1,6 @@
 """Keeps a number of pilots in the queue. The queue holds the state, so a restart adopts the pilots."""
 
+import re
 from typing import NamedTuple
 
 import msgspec
@@ -9,14 +10,28 @@ from skyledger.system.backoff import Backoff
 
 INITIAL_SUBMIT_DELAY_S = 10.0
 MAX_SUBMIT_DELAY_S = 900.0
-STABLE_UPTIME_S = 60.0  # A pilot that fails sooner indicates a problem that its replacement would have too.
+STABLE_UPTIME_S = 60.0  # A pilot that ends sooner indicates a problem that its replacement would have too.
 MAX_SUBMISSIONS_PER_ROUND = 100
 START_TOLERANCE_S = 5.0  # A slower squeue only causes a repeated signal.
 UNLISTED_TIMEOUT_S = 3600.0  # A submitted pilot that squeue has never listed counts as pending for this long.
 UNLISTED_REASON = "not listed by squeue"
-FAILED_STATES = ("BOOT_FAIL", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY")
-SUSPENDED_STATES = ("SUSPENDED", "STOPPED", "SIGNALING")  # The same run continues afterwards.
-ENDED_STATES = (*FAILED_STATES, "CANCELLED", "COMPLETED", "PREEMPTED", "TIMEOUT")
+SUSPENDED_STATES = ("SUSPENDED", "STOPPED")  # The same run continues afterwards.
+# Slurm never starts such a pilot by itself. A user's or an administrator's hold is deliberate, and stays.
+STUCK_STATES = ("SPECIAL_EXIT", "REQUEUE_HOLD")
+STUCK_REASON = re.compile(
+    r"requeued.*held|JobHoldMaxRequeue|DependencyNeverSatisfied|BadConstraints", re.IGNORECASE
+)
+ENDED_STATES = (
+    "BOOT_FAIL",
+    "DEADLINE",
+    "FAILED",
+    "NODE_FAIL",
+    "OUT_OF_MEMORY",
+    "CANCELLED",
+    "COMPLETED",
+    "PREEMPTED",
+    "TIMEOUT",
+)
 
 
 class PoolStatus(msgspec.Struct):
@@ -25,7 +40,9 @@ class PoolStatus(msgspec.Struct):
     running: list[int]
     pending: list[int]
     draining: list[int]
-    failed: list[int]  # The pilots that failed soon after their start, since the previous round.
+    failed: list[
+        int
+    ]  # Since the previous round: those that ended soon after their start, or can never start.
     is_backing_off: bool
     pending_reasons: dict[str, list[int]]  # The pending pilots for which Slurm gives a reason, by reason.
 
@@ -54,18 +71,18 @@ class PilotPool:
         self._next_submit_time: float | None = None  # None unless pilots are failing.
 
     def reconcile_queue(self, now: float) -> PoolStatus:
-        pilots = sorted(self._queue.list_pilots(), key=lambda pilot: (pilot.state != "RUNNING", pilot.job_id))
+        pilots = sorted(self._queue.list_pilots(), key=lambda pilot: (not pilot.is_running, pilot.job_id))
         unlisted_ids = self._update_unlisted(pilots, now)
         failed_ids = self._update_backoff(pilots, now)
         pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
-        self._starting_ids = {pilot.job_id for pilot in pilots if pilot.elapsed_s < STABLE_UPTIME_S}
         # A completing pilot is not live, but it counts as draining because Slurm may requeue it.
         live_pilots = [pilot for pilot in pilots if pilot.state != "COMPLETING"]
-        active_pilots = [pilot for pilot in live_pilots if not self._is_draining(pilot)]
+        active_pilots = [pilot for pilot in live_pilots if not (self._is_draining(pilot) or _is_stuck(pilot))]
         del active_pilots[self._pilot_count :]
         active_ids = {pilot.job_id for pilot in active_pilots}
+        self._starting_ids = {pilot.job_id for pilot in active_pilots if pilot.elapsed_s < STABLE_UPTIME_S}
         self._stop_pilots([pilot for pilot in live_pilots if pilot.job_id not in active_ids], now)
-        reasons = {pilot.job_id: pilot.reason for pilot in active_pilots if pilot.state != "RUNNING"}
+        reasons = {pilot.job_id: pilot.reason for pilot in active_pilots if not pilot.is_running}
         reasons |= dict.fromkeys(unlisted_ids, UNLISTED_REASON)
         pending_ids = list(reasons)
         missing_count = self._pilot_count - len(active_pilots) - len(unlisted_ids)
@@ -76,7 +93,7 @@ class PilotPool:
             if self._next_submit_time is not None:
                 self._trial_deadlines = {job_id: now + MAX_SUBMIT_DELAY_S}
         return PoolStatus(
-            running=[pilot.job_id for pilot in active_pilots if pilot.state == "RUNNING"],
+            running=[pilot.job_id for pilot in active_pilots if pilot.is_running],
             pending=pending_ids,
             draining=sorted(pilot.job_id for pilot in pilots if pilot.job_id not in active_ids),
             failed=failed_ids,
@@ -86,7 +103,10 @@ class PilotPool:
 
     def _stop_pilots(self, pilots: list[Pilot], now: float) -> None:
         """Stop each run of a pilot once."""
-        runs = {pilot.job_id: _Run(pilot.state, now - pilot.elapsed_s) for pilot in pilots}
+        runs = {
+            pilot.job_id: _Run("RUNNING" if pilot.is_running else pilot.state, now - pilot.elapsed_s)
+            for pilot in pilots
+        }
         for pilot in pilots:
             stopped_run = self._stopped_runs.get(pilot.job_id)
             if not (stopped_run and stopped_run.is_same(runs[pilot.job_id])):
@@ -105,12 +125,15 @@ class PilotPool:
         return list(self._unlisted_deadlines)
 
     def _update_backoff(self, pilots: list[Pilot], now: float) -> list[int]:
-        """Return the ids of the pilots that have newly failed soon after their start."""
+        """Return `PoolStatus.failed`. A completing pilot counts, because an Epilog can hide its outcome."""
         new_pilots = [pilot for pilot in pilots if pilot.job_id in self._starting_ids]
         failed_ids = [
             pilot.job_id
             for pilot in new_pilots
-            if pilot.state in FAILED_STATES and pilot.elapsed_s < STABLE_UPTIME_S
+            if pilot.state in (*ENDED_STATES, "COMPLETING") and pilot.elapsed_s < STABLE_UPTIME_S
+        ]
+        failed_ids += [
+            pilot.job_id for pilot in pilots if _is_stuck(pilot) and pilot.job_id not in self._stopped_runs
         ]
         if failed_ids:
             self._next_submit_time = now + self._backoff.record_failure()
@@ -125,20 +148,28 @@ class PilotPool:
             return MAX_SUBMISSIONS_PER_ROUND
         awaits_outcome = any(
             pilot.elapsed_s < STABLE_UPTIME_S
-            if pilot.state == "RUNNING"
-            else now < self._trial_deadlines.get(pilot.job_id, 0) and not _is_held(pilot)
+            if pilot.is_running
+            else pilot.job_id in self._starting_ids
+            and now < self._trial_deadlines.get(pilot.job_id, 0)
+            and not _is_held(pilot)
             for pilot in pilots
         )
         is_trial_unlisted = not self._trial_deadlines.keys().isdisjoint(self._unlisted_deadlines)
         return int(now >= self._next_submit_time and not (awaits_outcome or is_trial_unlisted))
 
     def _is_draining(self, pilot: Pilot) -> bool:
-        is_near_limit = pilot.state == "RUNNING" and pilot.remaining_s <= self._drain_s + MAX_SIGNAL_ADVANCE_S
+        is_near_limit = pilot.is_running and pilot.remaining_s <= self._drain_s + MAX_SIGNAL_ADVANCE_S
         return is_near_limit or pilot.is_stopped or pilot.job_id in self._stopped_runs
 
 
 def _is_held(pilot: Pilot) -> bool:
-    return pilot.state in ("SPECIAL_EXIT", "REQUEUE_HOLD") or "held" in pilot.reason.lower()
+    return "held" in pilot.reason.lower()
+
+
+def _is_stuck(pilot: Pilot) -> bool:
+    return pilot.state in STUCK_STATES or (
+        pilot.state == "PENDING" and bool(STUCK_REASON.search(pilot.reason))
+    )
 
 
 def _group_by_reason(reasons: dict[int, str]) -> dict[str, list[int]]:

@@ -20,14 +20,17 @@ COMMAND_TIMEOUT_S = 120.0
 MAX_SIGNAL_ADVANCE_S = 60  # sbatch(1): the signal of --signal may come this much earlier than requested.
 WORKER_MEMORY_GB = 1  # For the worker's libraries, plan and undelivered results.
 # At the start of a preemption's GraceTime, Slurm signals only a job's steps. This idle step relays SIGTERM to
-# the worker alone, so that the running jobs can finish.
+# the worker alone, so that the running jobs can finish. srun would inherit sbatch's --export, and lose PATH.
 _SIGNAL_RELAY = """if [ -n "$SLURM_JOB_ID" ]; then
-  (srun --overlap --nodes=1 --ntasks=1 sh -c 'trap "exit 99" TERM; sleep infinity & wait'
+  (srun --overlap --export=ALL --nodes=1 --ntasks=1 sh -c 'trap "exit 99" TERM; sleep infinity & wait'
    [ $? = 99 ] && kill -TERM $$) &
 fi
 """
 
 _DURATION = re.compile(r"(?:(?:(\d+)-)?(\d+):)?(\d+):(\d+)")
+# A center's wrapper or plugin may print a banner around either of these.
+_SUBMISSION_LINE = re.compile(r"^(\d+)(?:;\S+)?$", re.MULTILINE)
+_PILOT_LINE = re.compile(r"\s*\d+ [A-Z_]+ (\d\S*:\d\d|INVALID) .*")
 # sbatch accepts the abbreviation --cluster.
 _CLUSTERS_OPTION = re.compile(r"(?:--clusters?(?:=|$)|-M)(.*)")
 # A user's defaults for these would hide pilots, make scancel skip them, or make sbatch block or submit many.
@@ -66,6 +69,10 @@ class Pilot:
     reason: str = ""  # Why the pilot is pending, in squeue's terms.
     is_stopped: bool = False  # This command or an earlier one has told it to drain.
 
+    @property
+    def is_running(self) -> bool:
+        return self.state in ("RUNNING", "SIGNALING", "RESIZING")
+
 
 class SlurmQueue:
     def __init__(self, settings: PilotSettings) -> None:
@@ -90,8 +97,7 @@ class SlurmQueue:
             "--format=%A %T %M %L %r",
         ]
         lines = _run_command(["squeue", *options]).splitlines()
-        # Depending on its version, squeue prints the cluster's name despite --noheader.
-        pilots = [_parse_pilot(line) for line in lines if line and not line.startswith("CLUSTER: ")]
+        pilots = [_parse_pilot(line) for line in lines if _PILOT_LINE.fullmatch(line)]
         marker_names: set[str] = set()
         with suppress(OSError):  # Without markers, a draining pilot is replaced only when it ends.
             marker_names = set(os.listdir(self._marker_directory))
@@ -112,11 +118,14 @@ class SlurmQueue:
             f"--signal=B:TERM@{settings.drain_s}",  # Slurm drains the pilot even if this process dies.
             "--parsable",
         ]
-        return int(_run_command(["sbatch", *options], format_script(settings)).partition(";")[0])
+        output = _run_command(["sbatch", *options], format_script(settings))
+        if not (job_ids := _SUBMISSION_LINE.findall(output)):
+            raise SlurmError(f"the output of sbatch --parsable has no line with a job id: {output!r}")
+        return int(job_ids[-1])
 
     def stop_pilot(self, pilot: Pilot) -> None:
         """Drain a running pilot, and cancel any other."""
-        options = ["--batch", "--signal=TERM"] if pilot.state == "RUNNING" else []
+        options = ["--batch", "--signal=TERM"] if pilot.is_running else []
         _run_command(["scancel", *self._cluster_options, *options, str(pilot.job_id)])
         with suppress(OSError):
             self._marker_directory.mkdir(exist_ok=True)
@@ -180,7 +189,7 @@ def _run_command(command: list[str], input_text: str = "") -> str:
             env=environment,
             input=input_text,
             capture_output=True,
-            text=True,
+            errors="replace",
             timeout=COMMAND_TIMEOUT_S,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
