@@ -30,7 +30,7 @@ def match_images(plan, other):
     """Return the keys that are paired, and those that are also unchanged."""
     matcher, paired, unchanged = PlanMatcher(PlanExpander(plan), PlanExpander(other)), set(), set()
     for block in range(plan.graph.shard_count, plan.graph.block_count):
-        unchanged.update(list_keys(matcher.expander, block, matcher.find_unchanged_images(block)))
+        unchanged.update(list_keys(matcher.expander, block, matcher.find_unchanged_jobs(block)))
         for other_block, pairs in matcher.pair_jobs(block, np.arange(plan.graph.job_counts[block])).items():
             keys = list_keys(matcher.expander, block, pairs.jobs)
             assert keys == list_keys(matcher.other, other_block, pairs.other_jobs)

@@ -57,8 +57,6 @@ def submit_campaign(
     """Plan a campaign and start it on a running cluster. Safe to repeat."""
     config = load_campaign(campaign_path)
     pipeline = pin_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent)
-    if config.reuse_from and not pipeline.is_shorthand:
-        raise InputError("reuse_from: this build cannot reuse results in a campaign with pipeline.stages yet")
     for warning in describe_unobserved_stages(pipeline):
         print_diagnostic(f"warning: {warning}")
 

@@ -17,7 +17,7 @@ from skyledger.plan.matching import PlanMatcher, select_exposure_jobs
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import AuditRecord, ExcludeJobs, JobSet
 from skyledger.protocol.operator import CampaignRecords
-from skyledger.specs.stages import Dimension
+from skyledger.specs.reuse import RerunRule
 from skyledger.system.errors import InputError
 
 _CHANGE_MESSAGE = (
@@ -26,7 +26,8 @@ _CHANGE_MESSAGE = (
 )
 _AMBIGUITY_MESSAGE = (
     "keep_exclusions: the new plan may have these excluded jobs under another exposure id, detector name or "
-    'patch_order; remove their rows from the exposure table, or set keep_exclusions = "unchanged" and repeat '
+    "patch_order, or in another stage; remove their rows from the exposure table, or set keep_exclusions = "
+    '"unchanged" and repeat '
     "`skyledger jobs exclude` before workers start them"
 )
 
@@ -50,9 +51,7 @@ def carry_exclusions(
     """Return the exclusions with their jobs renumbered. Raise `InputError` if one may be obsolete."""
     carried, changes, ambiguities = [], [], []
     seen_jobs: defaultdict[int, BitMap] = defaultdict(BitMap)
-    rerun_ids = [
-        item for rule in config.list_rerun_rules() if rule.stage == "image" for item in rule.exposures
-    ]
+    rules = config.list_rerun_rules()
     # The latest exclusion refers to the latest row.
     nearest = [DistantPredecessor(records, earlier, ()) for records, earlier in reversed(predecessors)]
     for records, earlier, later_plans in (*nearest, *distant_predecessors):
@@ -62,7 +61,7 @@ def carry_exclusions(
         for record, action in list_operator_exclusions(records.actions):
             jobs_by_block: defaultdict[int, BitMap] = defaultdict(BitMap)
             changed_ids, changed_patches = set(), set()
-            matches, ambiguous_names = _match_jobs(matcher, resolver, action, rerun_ids)
+            matches, ambiguous_names = _match_jobs(matcher, resolver, action, rules)
             for block, (jobs, changed_jobs) in matches.items():
                 jobs -= seen_jobs[block]
                 for later in later_matchers:
@@ -70,11 +69,12 @@ def carry_exclusions(
                 seen_jobs[block] |= jobs
                 jobs_by_block[block] |= jobs - changed_jobs if config.keep_exclusions == "unchanged" else jobs
                 if config.keep_exclusions is None and (indexes := list(jobs & changed_jobs)):
-                    if expander.plan.graph.get_dimension(block) is Dimension.PATCH:
-                        changed_patches.update(expander.list_patches(block)[indexes].tolist())
-                    else:
-                        exposure_indexes = expander.expand_image_block(block).exposure_index[indexes]
-                        changed_ids.update(expander.plan.exposures.ids[exposure_indexes].tolist())
+                    if (job_keys := expander.expand_jobs(block)).patch is not None:
+                        changed_patches.update(job_keys.patch[indexes].tolist())
+                    elif job_keys.exposure_index is not None:
+                        changed_ids.update(
+                            expander.plan.exposures.ids[job_keys.exposure_index[indexes]].tolist()
+                        )
             for kind, keys in (("exposure", changed_ids), ("patch", changed_patches)):
                 if keys:
                     changes.append(f"{kind} {', '.join(map(str, sorted(keys)))}: {record.reason!r}")
@@ -101,7 +101,7 @@ def _find_paired_jobs(matcher: PlanMatcher, block: int, jobs: BitMap) -> BitMap:
 
 
 def _match_jobs(
-    matcher: PlanMatcher, resolver: RenameResolver | None, action: ExcludeJobs, rerun_ids: Sequence[str]
+    matcher: PlanMatcher, resolver: RenameResolver | None, action: ExcludeJobs, rules: Sequence[RerunRule]
 ) -> tuple[dict[int, tuple[BitMap, BitMap]], list[str]]:
     """Return the new plan's jobs that `action` excluded, and those of them that changed, by block.
 
@@ -113,17 +113,18 @@ def _match_jobs(
         excluded_jobs[job_set.block] = np.array(BitMap.deserialize(job_set.jobs).to_array(), np.int64)
         for block, pairs in matcher.pair_jobs(job_set.block, excluded_jobs[job_set.block]).items():
             matches[block][0].update(pairs.other_jobs)
-            if graph.get_dimension(block) is Dimension.DETECTOR:
-                is_changed = ~matcher.find_unchanged_images(job_set.block)[pairs.jobs]
-                matches[block][1].update(pairs.other_jobs[is_changed])
+            matches[block][1].update(
+                pairs.other_jobs[~matcher.find_unchanged_jobs(job_set.block)[pairs.jobs]]
+            )
     replacements = resolver.find_replacements(excluded_jobs) if resolver else Replacements({}, [])
     for (block, job), has_changed in replacements.jobs.items():
         matches[block][0].add(job)
         if has_changed:
             matches[block][1].add(job)
     for block, (jobs, changed_jobs) in matches.items():
-        if graph.get_dimension(block) is Dimension.DETECTOR:
-            changed_jobs |= jobs & BitMap(
-                np.flatnonzero(select_exposure_jobs(matcher.other, block, rerun_ids))
-            )
+        stage = graph.get_stage(block)
+        for rule in () if stage.dimension.has_patch else rules:
+            if rule.exposures and rule.matches_stage(matcher.other.plan.pipeline, stage.name):
+                is_selected = select_exposure_jobs(matcher.other, block, rule.exposures, rule.bands)
+                changed_jobs |= jobs & BitMap(np.flatnonzero(is_selected))
     return matches, replacements.ambiguous_names

@@ -38,22 +38,52 @@ class RenameResolver:
 
     def find_replacements(self, jobs_by_block: Mapping[int, IntArray]) -> Replacements:
         """`jobs_by_block` has earlier jobs. The result omits the jobs that `PlanMatcher.pair_jobs` finds."""
-        result, expander = Replacements({}, []), self._matcher.expander
+        graph, result = self._earlier.graph, Replacements({}, [])
+        for name, blocks in graph.stage_blocks.items():
+            if not (stage_jobs := {block: jobs for block, jobs in jobs_by_block.items() if block in blocks}):
+                continue
+            if not self._matcher.has_stage(blocks[0]):
+                result.ambiguous_names.append(f"stage {name}")
+            elif (dimension := graph.get_dimension(blocks[0])) is Dimension.EXPOSURE:
+                self._check_exposure_jobs(stage_jobs, result)
+            elif dimension is Dimension.DETECTOR:
+                self._replace_detector_jobs(name, stage_jobs, result)
+            elif self._earlier.patch_order != self._plan.patch_order and dimension.has_patch:
+                keys = (
+                    self._matcher.expander.expand_jobs(block).select_rows(jobs)
+                    for block, jobs in stage_jobs.items()
+                )
+                patches = np.concatenate([np.asarray(item.patch) for item in keys])
+                if dimension is Dimension.PATCH:
+                    self._replace_patches(name, patches, result)
+                else:
+                    result.ambiguous_names.extend(f"patch {patch}" for patch in np.unique(patches).tolist())
+        return result
+
+    def _check_exposure_jobs(self, jobs_by_block: Mapping[int, IntArray], result: Replacements) -> None:
+        """An exposure job whose id the new plan lacks is ambiguous, unless its exposure was only removed."""
+        for block, jobs in jobs_by_block.items():
+            keys = self._matcher.expander.expand_jobs(block)
+            paired = [pairs.jobs for pairs in self._matcher.pair_jobs(block, jobs).values()]
+            rows = np.asarray(keys.exposure_index)[np.setdiff1d(jobs, np.concatenate([jobs[:0], *paired]))]
+            for exposure_id in self._earlier.exposures.ids[rows].tolist():
+                name = _normalize_name(exposure_id)
+                images = set(_list_images(self._earlier, self._earlier_indexes[name]))
+                if self._replace_images(name, images) != {}:
+                    result.ambiguous_names.append(f"exposure {exposure_id}")
+
+    def _replace_detector_jobs(
+        self, stage: str, jobs_by_block: Mapping[int, IntArray], result: Replacements
+    ) -> None:
         has_same_detectors = self._earlier.camera.detector_names == self._plan.camera.detector_names
-        patches: list[int] = []
         images_by_id: defaultdict[str, set[_Image]] = defaultdict(set)
         for block, jobs in jobs_by_block.items():
-            if self._earlier.graph.get_dimension(block) is Dimension.PATCH:
-                patches += expander.list_patches(block)[jobs].tolist()
-                continue
-            images = expander.expand_image_block(block)
+            images = self._matcher.expander.expand_image_block(block)
             indexes, detectors = images.exposure_index[jobs], images.detector[jobs]
             if has_same_detectors and self._matcher.find_paired_images(indexes, detectors).all():
                 continue
             for image in zip(indexes.tolist(), detectors.tolist(), strict=True):
                 images_by_id[_normalize_name(self._earlier.exposures.ids[image[0]])].add(image)
-        if patches and self._earlier.patch_order != self._plan.patch_order:
-            self._replace_patches(np.array(patches), result)
         changes: dict[_Image, bool] = {}
         for exposure_id, group in images_by_id.items():
             if (found := self._replace_images(exposure_id, group)) is None:
@@ -64,12 +94,12 @@ class RenameResolver:
             indexes, detectors = np.array(list(changes)).T
             blocks = self._matcher.other.find_image_blocks(indexes, detectors)
             numbers = find_job_numbers(self._matcher.other, blocks, indexes, detectors)
+            stage_blocks = (self._plan.graph.get_parallel_block(block, stage) for block in blocks.tolist())
             result.jobs.update(
-                zip(map(JobRef, blocks.tolist(), numbers.tolist()), changes.values(), strict=True)
+                zip(map(JobRef, stage_blocks, numbers.tolist()), changes.values(), strict=True)
             )
-        return result
 
-    def _replace_patches(self, patches: IntArray, result: Replacements) -> None:
+    def _replace_patches(self, stage: str, patches: IntArray, result: Replacements) -> None:
         """A larger patch replaces `patches` only if it contains no other earlier patch."""
         earlier, plan = self._earlier, self._plan
         order = min(earlier.patch_order, plan.patch_order)
@@ -80,7 +110,8 @@ class RenameResolver:
         is_overlapping = np.isin(cells, patches >> earlier_shift)
         is_mixed = np.isin(cells, np.setdiff1d(earlier.patches, patches) >> earlier_shift)
         replacements = plan.patches[is_overlapping & ~is_mixed].tolist()
-        result.jobs.update(dict.fromkeys(locate_patches(plan, replacements), True))
+        for shard, job in locate_patches(plan, replacements):
+            result.jobs[JobRef(plan.graph.get_parallel_block(shard, stage), job)] = True
         merged_patches = patches[np.isin(patches >> earlier_shift, cells[is_mixed])]
         result.ambiguous_names.extend(f"patch {patch}" for patch in merged_patches.tolist())
 

@@ -25,9 +25,10 @@ from skyledger.formats.manifest import Manifest
 from skyledger.formats.software import factorize_uses
 from skyledger.ledger.exclusions import get_operator_exclusions
 from skyledger.net.rpc import RpcError
-from skyledger.plan.arrays import IntArray
+from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.plan.expansion import PlanExpander
-from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
+from skyledger.plan.graph import BlockGraph
+from skyledger.plan.matching import JobPairs, PlanMatcher, select_exposure_jobs
 from skyledger.plan.plan import Plan
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.protocol.files import FileRef
@@ -41,10 +42,12 @@ from skyledger.protocol.software import (
     SoftwareUse,
 )
 from skyledger.specs.reuse import RerunRule, ReuseSpec, StageName
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.system.concurrency import gather_results, process_items
 
 MAX_EXAMINED_JOBS = 16_000_000  # A larger plan is sampled by shard.
-MAX_CACHED_BLOCKS = 1024
+MAX_CACHED_JOBS = 16 * MAX_EXAMINED_JOBS  # One byte each.
+SHARDS_PER_EXPOSURE_BLOCK = 16  # About the number of shards whose images it reads.
 MAX_CONCURRENT_READS = 16
 
 
@@ -59,6 +62,7 @@ class _Outcome(enum.IntEnum):
     INPUT_RUNS = enum.auto()
     INPUTS_CHANGED = enum.auto()
     EXPOSURE_CHANGED = enum.auto()
+    SKY_CHANGED = enum.auto()
     STAGE_CHANGED = enum.auto()
     UNACCEPTED = enum.auto()
     NEW = enum.auto()
@@ -71,8 +75,13 @@ _REASONS = {
     _Outcome.INPUT_RUNS: "an input image runs",
     _Outcome.INPUTS_CHANGED: "an input image was added, removed, excluded or relabelled",
     _Outcome.EXPOSURE_CHANGED: "the exposure row or the detector changed",
+    _Outcome.SKY_CHANGED: "patch_order or input_margin_arcsec changed, which limit its tables' positions",
     _Outcome.UNACCEPTED: "no source has an accepted result",
     _Outcome.NEW: "no source has the job",
+}
+_GRAPH_REASONS = {
+    _Outcome.INPUT_RUNS: "an input runs, unless it comes out the same",
+    _Outcome.INPUTS_CHANGED: "an input was added, removed, excluded or relabelled",
 }
 
 
@@ -174,7 +183,9 @@ class _Estimator:
         self._reuse = request.spec.reuse or ReuseSpec((), ())
         self._expander = PlanExpander(plan)
         self._sources = [(item, PlanMatcher(self._expander, item.expander)) for item in ancestry.sources]
-        self._outcomes: LRUCache[int, IntArray] = LRUCache(MAX_CACHED_BLOCKS)
+        self._outcomes: LRUCache[int, IntArray] = LRUCache(MAX_CACHED_JOBS, len)
+        self._samples: dict[str, FloatArray] = {}  # By stage: the weighted count of each outcome.
+        self._shard_stride = 1
         self._differences = {
             (origin.campaign, origin.pipeline.version, stage): self._reuse.list_differences(
                 plan.pipeline, origin, stage
@@ -191,22 +202,28 @@ class _Estimator:
     def estimate_stages(self, shard_stride: int) -> dict[StageName, StageEstimate]:
         for table in (self._outcomes, self.mixed_manifests, self._first_obstacles, self._conditions):
             table.clear()
-        graph, counts = self._plan.graph, np.zeros((len(self._plan.graph.stages), len(_Outcome)))
-        for shard in range(0, graph.shard_count, shard_stride):
-            for block in (shard, *graph.inputs[shard]):
-                block_counts = np.bincount(self._classify_block(block), minlength=len(_Outcome))
-                counts[graph.get_stage(block).index] += block_counts / max(1, len(graph.readers[block]))
+        self._samples, self._shard_stride = {}, shard_stride
+        for stage in self._plan.graph.stages:
+            self._samples[stage.name] = np.sum(
+                [
+                    weight * np.bincount(self._classify_block(block), minlength=len(_Outcome))
+                    for block, weight in _sample_blocks(self._plan.graph, stage, shard_stride)
+                ],
+                axis=0,
+            )
         return {
-            stage: self._summarize_stage(stage, counts[index], job_count)
-            for index, (stage, job_count) in enumerate(graph.stage_job_counts.items())
+            stage: self._summarize_stage(stage, self._samples[stage], job_count)
+            for stage, job_count in self._plan.graph.stage_job_counts.items()
         }
 
-    def _summarize_stage(self, stage: StageName, sample: IntArray, job_count: int) -> StageEstimate:
+    def _summarize_stage(self, stage: StageName, sample: FloatArray, job_count: int) -> StageEstimate:
         bounds = np.rint(sample.cumsum() * (job_count / sample.sum())).astype(np.int64)
         counts = np.diff(bounds, prepend=0).tolist()
         changes = (name for key, names in self._differences.items() if key[2] == stage for name in names)
         descriptions = {_Outcome.STAGE_CHANGED: f"the stage differs in {', '.join(dict.fromkeys(changes))}"}
         descriptions |= _REASONS
+        if not self._plan.pipeline.is_shorthand:
+            descriptions |= _GRAPH_REASONS
         descriptions[_Outcome.SOFTWARE_CHANGED] = self._first_obstacles.get(stage, "")
         reasons = {text: counts[outcome] for outcome, text in descriptions.items() if counts[outcome]}
         return StageEstimate(
@@ -227,14 +244,21 @@ class _Estimator:
         outcomes = np.full(graph.job_counts[block], _Outcome.NEW, np.int8)
         for (ancestor, matcher), source in zip(self._sources, self._reuse.sources, strict=True):
             for source_block, pairs in matcher.pair_jobs(block, np.flatnonzero(outcomes)).items():
-                if graph.inputs[block]:
-                    found = self._classify_inputs(ancestor, matcher, block, source_block, pairs)
-                else:
-                    is_unchanged = matcher.find_unchanged_images(block)[pairs.jobs]
-                    found = np.where(is_unchanged, _Outcome.REUSED, _Outcome.EXPOSURE_CHANGED)
+                is_unchanged = matcher.find_unchanged_jobs(block)[pairs.jobs]
+                found = np.where(is_unchanged, _Outcome.REUSED, _Outcome.EXPOSURE_CHANGED)
+                if not matcher.has_same_table_rules(block):
+                    found = np.maximum(found, _Outcome.SKY_CHANGED)
+                # Otherwise the stage differs, which `_classify_results` reports.
+                if _list_sources(graph, block) == _list_sources(matcher.other.plan.graph, source_block):
+                    for name in graph.get_stage(block).sources:
+                        by_inputs = self._classify_inputs(ancestor, matcher, block, source_block, name, pairs)
+                        found = np.maximum(found, by_inputs)
                 record = ancestor.records.blocks[source_block]
                 found = np.maximum(
-                    found, self._classify_results(ancestor, record, block, pairs, source.list_rules(stage))
+                    found,
+                    self._classify_results(
+                        ancestor, record, block, pairs, source.list_rules(self._plan.pipeline, stage)
+                    ),
                 )
                 outcomes[pairs.jobs] = np.minimum(outcomes[pairs.jobs], found)
         outcomes[self._exclusions[block].to_array()] = _Outcome.EXCLUDED
@@ -313,43 +337,74 @@ class _Estimator:
         outcomes = np.full(len(pairs.jobs), outcome, np.int8)
         for rule in rules:
             if rule.matches_origin(origin.campaign, origin.site, origin.version):
-                if rule.exposures:
-                    is_selected = select_exposure_jobs(self._expander, block, rule.exposures)[pairs.jobs]
-                    outcomes[is_selected] = _Outcome.RERUN
+                if rule.selects_images:
+                    is_selected = select_exposure_jobs(self._expander, block, rule.exposures, rule.bands)
+                    outcomes[is_selected[pairs.jobs]] = _Outcome.RERUN
                 else:
                     outcomes[:] = _Outcome.RERUN
         return outcomes
 
     def _classify_inputs(
-        self, ancestor: Ancestor, matcher: PlanMatcher, shard: int, source_shard: int, pairs: JobPairs
+        self,
+        ancestor: Ancestor,
+        matcher: PlanMatcher,
+        block: int,
+        source_block: int,
+        source: str,
+        pairs: JobPairs,
     ) -> IntArray:
-        inputs, earlier = self._expander.expand_shard(shard), matcher.other.expand_shard(source_shard)
-        image_outcomes = np.empty(len(inputs.job), np.int8)
+        """Return the outcomes that the inputs from the stage `source` allow."""
+        graph = self._plan.graph
+        conditions = self._conditions[graph.get_stage_name(block)]
+        if self._shard_stride > 1 and graph.get_dimension(block) is Dimension.SURVEY:
+            conditions["their inputs are reused"] = None  # It also reads those outside the sample.
+            run_counts = self._samples[source][_Outcome.UNVERIFIED + 1 : _Outcome.EXCLUDED]
+            return np.array([_Outcome.INPUT_RUNS if run_counts.any() else _Outcome.UNVERIFIED])
+        inputs, earlier = (
+            self._expander.expand_inputs(block, source),
+            matcher.other.expand_inputs(source_block, source),
+        )
+        input_outcomes = np.empty(len(inputs.job), np.int8)
         was_excluded = np.zeros(len(earlier.job), np.bool_)
-        for block in self._plan.graph.inputs[shard]:
-            rows = inputs.block == block
-            image_outcomes[rows] = self._classify_block(block)[inputs.job[rows]]
-        for block in matcher.other.plan.graph.inputs[source_shard]:
-            if len(jobs := _list_excluded_jobs(ancestor.records.blocks[block])):
-                was_excluded |= (earlier.block == block) & np.isin(earlier.job, jobs)
-        is_excluded = image_outcomes == _Outcome.EXCLUDED
-        digests = hash_input_keys(
-            inputs, matcher.map_inputs(inputs.exposure_index, inputs.detector), is_excluded
-        )
-        earlier_keys = encode_image_keys(earlier.exposure_index, earlier.detector)
-        is_changed = (
-            digests[pairs.jobs] != hash_input_keys(earlier, earlier_keys, was_excluded)[pairs.other_jobs]
-        )
-        will_run = (image_outcomes > _Outcome.UNVERIFIED) & ~is_excluded
-        has_new_input = np.logical_or.reduceat(will_run[inputs.images], inputs.offsets[:-1])[pairs.jobs]
-        may_run = (image_outcomes == _Outcome.UNVERIFIED)[inputs.images]
+        for input_block, rows in inputs.group_by_block():
+            input_outcomes[rows] = self._classify_block(input_block)[inputs.job[rows]]
+        for input_block, rows in earlier.group_by_block():
+            was_excluded[rows] = np.isin(
+                earlier.job[rows], _list_excluded_jobs(ancestor.records.blocks[input_block])
+            )
+        is_excluded = input_outcomes == _Outcome.EXCLUDED
+        digests = hash_input_keys(inputs, matcher.map_inputs(inputs.keys), is_excluded)
+        earlier_digests = hash_input_keys(earlier, earlier.keys.encode_keys(), was_excluded)
+        is_changed = digests[pairs.jobs] != earlier_digests[pairs.other_jobs]
+        will_run = (input_outcomes > _Outcome.UNVERIFIED) & ~is_excluded
+        has_new_input = np.logical_or.reduceat(will_run[inputs.rows], inputs.offsets[:-1])[pairs.jobs]
+        may_run = (input_outcomes == _Outcome.UNVERIFIED)[inputs.rows]
         if (has_unverified_input := np.logical_or.reduceat(may_run, inputs.offsets[:-1])[pairs.jobs]).any():
-            self._conditions[self._plan.graph.get_stage_name(shard)]["their inputs are reused"] = None
+            conditions["their inputs are reused"] = None
         return np.select(
             [is_changed, has_new_input, has_unverified_input],
             [_Outcome.INPUTS_CHANGED, _Outcome.INPUT_RUNS, _Outcome.UNVERIFIED],
             _Outcome.REUSED,
         )
+
+
+def _sample_blocks(graph: BlockGraph, stage: Stage, shard_stride: int) -> list[tuple[int, float]]:
+    """Return blocks with their weights. A block on a border counts in part for each of its shards."""
+    blocks = graph.stage_blocks[stage.name]
+    if stage.dimension is Dimension.DETECTOR:
+        return [
+            (blocks[block - graph.shard_count], 1 / len(graph.image_shards[block]))
+            for shard in range(0, graph.shard_count, shard_stride)
+            for block in graph.shard_images[shard]
+        ]
+    is_thinned = stage.dimension is Dimension.EXPOSURE and shard_stride > 1
+    return [
+        (block, 1.0) for block in blocks[:: shard_stride * (SHARDS_PER_EXPOSURE_BLOCK if is_thinned else 1)]
+    ]
+
+
+def _list_sources(graph: BlockGraph, block: int) -> list[tuple[str, Dimension]]:
+    return [(name, graph.stages_by_name[name].dimension) for name in graph.get_stage(block).sources]
 
 
 def _list_excluded_jobs(record: BlockRecord) -> IntArray:

@@ -20,13 +20,16 @@ def check_reuse_declared(ancestry: Ancestry, reuse: ReuseSpec, pipeline: Pipelin
     """Raise `InputError` if only the operator can tell whether a stage's earlier results are valid."""
     problems = []
     for stage in pipeline.stages:
+        if pipeline.get_stage(stage).repeats or pipeline.get_stage(stage).gathers:
+            continue  # It has no table of its own, and follows the stage that it names.
+        key = pipeline.format_stage_key(stage)
         if origins := list(_list_undecided_origins(ancestry, reuse, pipeline, stage)):
             versions = sorted({origin.pipeline.version for origin in origins})
             cause = f"version = {json.dumps(pipeline.version)} is its only known change"
             accepted = json.dumps([*reuse.reuse_versions.get(stage, ()), *versions])
             problems.append(
-                f"pipeline.{stage}: {cause}. If its earlier results are still valid, set reuse_versions = "
-                f'{accepted} in [pipeline.{stage}]; otherwise add [[rerun]] with stage = "{stage}" and '
+                f"{key}: {cause}. If its earlier results are still valid, set reuse_versions = "
+                f'{accepted} in [{key}]; otherwise add [[rerun]] with stage = "{stage}" and '
                 f"version = {json.dumps(versions)}"
             )
     if problems:
@@ -46,8 +49,9 @@ def check_update_reuse(
                 stage, ()
             ):
                 raise InputError(
-                    f"pipeline.{stage}: reuse_versions had {json.dumps(version)} at submission, and cannot "
-                    f"change, so the update would reuse the results of {campaign}, version {version}. "
+                    f"{update.format_stage_key(stage)}: reuse_versions had {json.dumps(version)} at "
+                    "submission, and cannot change, so the update would reuse the results of "
+                    f"{campaign}, version {version}. "
                     "If they are valid, list that version in reuse_versions; otherwise submit the file under "
                     "a new name with --supersede"
                 )
@@ -59,7 +63,7 @@ def _list_undecided_origins(
     for ancestor, source in zip(ancestry.sources, reuse.sources, strict=True):
         # If the source's whole first stage runs again, its later jobs of another version just run too.
         first = pipeline.stage_table[0].name
-        has_inputs = any(
+        has_inputs = not pipeline.is_shorthand or any(
             (origin.campaign, origin.pipeline.version, first) not in ancestry.changed_files
             or first in origin.waived_stages
             for origin in _list_candidates(ancestor, source, reuse, pipeline, first)
@@ -87,12 +91,12 @@ def _list_candidates(
     accepted: set[tuple[str, str]] = set()
     for running in ancestor.records.list_pipelines() if is_running else ():
         accepted.add((ancestor.name, running.version))
-        if inherited := ancestor.records.spec.reuse:
+        if (inherited := ancestor.records.spec.reuse) and stage in running.stages:
             accepted.update(inherited.list_reusable_versions(running, stage))
     for block, record in enumerate(ancestor.records.blocks):
         if record.seal and ancestor.records.spec.graph.get_stage_name(block) == stage:
             accepted |= ancestor.list_origins(record.seal)
-    rules = [rule for rule in source.list_rules(stage) if not (rule.exposures or rule.sites)]
+    rules = [rule for rule in source.list_rules(pipeline, stage) if not (rule.selects_images or rule.sites)]
     return [
         origin
         for origin in reuse.origins

@@ -11,8 +11,10 @@ from skyledger.client.carried_exclusions import DistantPredecessor, carry_exclus
 from skyledger.config.campaign import CampaignConfig
 from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.plan.expansion import PlanExpander
-from skyledger.plan.matching import select_exposures
-from skyledger.plan.partition import assign_blocks, assign_image_blocks
+from skyledger.plan.graph import BlockGraph
+from skyledger.plan.matching import NOT_FOUND, select_exposures
+from skyledger.plan.partition import assign_blocks, assign_further_stages, assign_image_blocks
+from skyledger.plan.phases import list_phases
 from skyledger.plan.plan import Plan
 from skyledger.plan.shards import Shards
 from skyledger.protocol.files import Seal
@@ -28,6 +30,7 @@ from skyledger.specs.reuse import (
     StageName,
     has_same_code,
 )
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
 
@@ -72,7 +75,7 @@ class Ancestry:
         for rule in rules:
             _validate_rule(rule, plan, origins)
         for stage, versions in reuse_versions.items():
-            origins = _waive_code(origins, stage, versions)
+            origins = _waive_code(origins, plan.pipeline.format_stage_key(stage), stage, versions)
         sources = tuple(
             ReuseSource(source.name, tuple(dict.fromkeys(self.rejections[source.name] + rules)))
             for source in self.sources
@@ -111,9 +114,18 @@ class Ancestry:
                 sites.append(earlier[block][0].owner)
             return next((site for site in sites if site in shares and graph.can_run(block, site)), default)
 
-        owners = list(map(choose_owner, range(graph.shard_count), owners))
-        image_blocks = range(graph.shard_count, graph.block_count)
-        return owners + list(map(choose_owner, image_blocks, assign_image_blocks(graph, owners, shares)))
+        def choose_group_owner(block: int, default: str) -> str:
+            """The blocks of one shard and phase share an owner, which the earliest stage decides."""
+            for member in reversed(phases[graph.get_phase(block)].get_group(block) or (block,)):
+                default = choose_owner(member, default)
+            return default
+
+        phases = list_phases(graph)
+        owners = list(map(choose_group_owner, range(graph.shard_count), owners))
+        owners += map(choose_owner, graph.image_blocks, assign_image_blocks(graph, owners, shares))
+        return list(
+            map(choose_group_owner, range(graph.block_count), assign_further_stages(graph, owners, shares))
+        )
 
 
 def build_succession_keys(config: CampaignConfig) -> SuccessionKeys:
@@ -121,28 +133,49 @@ def build_succession_keys(config: CampaignConfig) -> SuccessionKeys:
 
 
 def _pair_blocks(plan: Plan, source: Plan) -> Iterator[tuple[int, int]]:
-    """Yield each block with the source's block for the same part of the sky, if it has one."""
-
-    def get_sites(item: Plan, block: int) -> tuple[str, ...]:
-        is_restricted = plan.graph.site_sets and source.graph.site_sets
-        return item.graph.site_sets[item.graph.get_site_set_index(block)] if is_restricted else ()
-
+    """Yield each block with the source's block of the same stage and part of the sky, if it has one."""
+    graph, source_graph = plan.graph, source.graph
     order = max(plan.shards.max_order, source.shards.max_order)
     shards = source.shards.find_shards(plan.shards.compute_cell_ranges(order)[0], order).tolist()
-    yield from ((shard, source_shard) for shard, source_shard in enumerate(shards) if source_shard >= 0)
+    exposure_offsets = {shard: offset for offset, shard in enumerate(source_graph.exposure_shards)}
+    offsets = {
+        Dimension.DETECTOR: _pair_image_blocks(graph, source_graph, shards),
+        Dimension.EXPOSURE: [
+            exposure_offsets.get(shards[shard], NOT_FOUND) for shard in graph.exposure_shards
+        ],
+        Dimension.SURVEY: [0],
+    }
+    for stage in graph.stages:
+        if (other := source_graph.stages_by_name.get(stage.name)) and other.dimension is stage.dimension:
+            pairs = zip(graph.stage_blocks[stage.name], offsets.get(stage.dimension, shards), strict=True)
+            yield from (
+                (block, source_graph.stage_blocks[stage.name][item]) for block, item in pairs if item >= 0
+            )
+
+
+def _pair_image_blocks(graph: BlockGraph, source: BlockGraph, shards: list[int]) -> list[int]:
+    """Return each image block's index among those of `source`, given each shard's number there."""
+
+    def get_sites(item: BlockGraph, block: int) -> tuple[str, ...]:
+        return item.site_sets[item.get_site_set_index(block)] if graph.site_sets and source.site_sets else ()
+
     common_shards = frozenset(shard for shard in shards if shard >= 0)
     # Of two blocks with one key, the later wins. One that also fed a removed shard has only removed images.
-    image_blocks = range(source.graph.shard_count, source.graph.block_count)
-    source_blocks = {
-        (common_shards.intersection(source.graph.readers[block]), get_sites(source, block)): block
+    source_offsets = {
+        (common_shards.intersection(source.image_shards[block]), get_sites(source, block)): source.get_offset(
+            block
+        )
         for block in sorted(
-            image_blocks, key=lambda item: common_shards.issuperset(source.graph.readers[item])
+            source.image_blocks, key=lambda item: common_shards.issuperset(source.image_shards[item])
         )
     }
-    for block in range(plan.graph.shard_count, plan.graph.block_count):
-        readers = common_shards.intersection(shards[reader] for reader in plan.graph.readers[block])
-        if readers and (key := (readers, get_sites(plan, block))) in source_blocks:
-            yield block, source_blocks[key]
+    offsets = []
+    for block in graph.image_blocks:
+        readers = common_shards.intersection(shards[shard] for shard in graph.image_shards[block])
+        offsets.append(
+            source_offsets.get((readers, get_sites(graph, block)), NOT_FOUND) if readers else NOT_FOUND
+        )
+    return offsets
 
 
 def _find_origin(origins: Sequence[Origin], key: str, version: str) -> Origin:
@@ -154,9 +187,11 @@ def _find_origin(origins: Sequence[Origin], key: str, version: str) -> Origin:
     raise InputError(f"{key}: {version!r} is not a pipeline version of an ancestor; they have {versions}")
 
 
-def _waive_code(origins: Sequence[Origin], stage: StageName, versions: Sequence[str]) -> list[Origin]:
+def _waive_code(
+    origins: Sequence[Origin], key: str, stage: StageName, versions: Sequence[str]
+) -> list[Origin]:
     """R17.6: resolve `reuse_versions` to code."""
-    waived = [_find_origin(origins, f"pipeline.{stage}.reuse_versions", item).pipeline for item in versions]
+    waived = [_find_origin(origins, f"{key}.reuse_versions", item).pipeline for item in versions]
     return [
         replace(origin, waived_stages=(*origin.waived_stages, stage))
         if any(item == origin.pipeline or has_same_code(item, origin.pipeline, stage) for item in waived)
@@ -169,6 +204,11 @@ def _validate_rule(rule: RerunRule, plan: Plan, origins: Sequence[Origin]) -> No
     """A misspelled value would match nothing, and so reuse the results that the rule is to reject."""
     for version in rule.versions:
         _find_origin(origins, "rerun.version", version)
+    for band in rule.bands:
+        if band not in plan.exposures.band_names:
+            raise InputError(
+                f"rerun.band: {band!r} is not one of the bands {list(plan.exposures.band_names)}"
+            )
     known_ids = set(plan.exposures.ids[select_exposures(plan, rule.exposures)].astype(str).tolist())
     for exposure_id in rule.exposures:
         if exposure_id not in known_ids:

@@ -217,10 +217,15 @@ class CampaignConfig(Section, frozen=True):
             raise ValueError(f"reuse_from = {self.name!r} is the campaign's own name; give it a new one")
         if self.reuse_from is None and (self.rerun or self.pipeline.get_reuse_versions()):
             raise ValueError("rerun and reuse_versions require reuse_from")
+        stages = resolve_pipeline(self.pipeline).stages
+        for rule in self.list_rerun_rules():
+            if rule.stage not in (None, *stages):
+                raise ValueError(f"rerun.stage = {rule.stage!r} is not one of {', '.join(stages)}")
 
     def list_rerun_rules(self) -> tuple[RerunRule, ...]:
         sections = self.rerun if isinstance(self.rerun, tuple) else (self.rerun,)
-        return tuple(dict.fromkeys(section.build_spec() for section in sections))
+        is_shorthand = resolve_pipeline(self.pipeline).is_shorthand
+        return tuple(dict.fromkeys(section.build_spec(is_shorthand=is_shorthand) for section in sections))
 
     def _validate_shares(self) -> None:
         for site, share in self.shares.items():

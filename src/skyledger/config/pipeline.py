@@ -183,7 +183,14 @@ class PipelineConfig(Section, frozen=True):
         return {name: self.stages[stage.repeats or name] for name, stage in self.stages.items()}
 
     def get_reuse_versions(self) -> dict[StageName, tuple[str, ...]]:
-        return {name: item.reuse_versions for name, item in self.list_stages().items() if item.reuse_versions}
+        """A stage that gathers tables has those of the stage that returns them."""
+        versions = {
+            name: item.reuse_versions for name, item in self.list_stages().items() if item.reuse_versions
+        }
+        table = resolve_pipeline(self).stage_table if versions else ()
+        return versions | {
+            stage.name: versions[stage.gathers] for stage in table if stage.gathers in versions
+        }
 
     def _validate_shorthand(self) -> None:
         if self.image is None or self.patch is None:

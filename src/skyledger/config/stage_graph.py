@@ -83,7 +83,7 @@ def resolve_stages(
             index,
             name,
             (draft := drafts[name]).dimension,
-            sources=tuple(sorted(draft.list_sources(), key=order.index)),
+            sources=tuple(draft.list_sources()),
             phase=phases[name],
             has_catalog=draft.has_catalog,
             repeats=draft.repeats,

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyledger.formats.rows_header import DIGEST_BYTES
 from skyledger.plan.arrays import IntArray
-from skyledger.plan.expansion import ShardInputs
+from skyledger.plan.job_inputs import JobInputs
 from skyledger.system.disk import Buffer
 
 DIGEST_DTYPE = np.dtype((np.void, DIGEST_BYTES))
@@ -66,6 +66,8 @@ def combine_input_digests(
     return counts, hash_ranges(memoryview(data), np.arange(len(counts) + 1) * len(sources) * DIGEST_BYTES)
 
 
-def hash_input_keys(inputs: ShardInputs, keys: IntArray, is_excluded: NDArray[np.bool_]) -> Digests:
-    """Hash each patch job's int64 `keys`, since `input_digest` cannot distinguish images with equal bytes."""
-    return compute_input_digests({"key": keys.view("V8")}, is_excluded, inputs.offsets, inputs.images)[1]
+def hash_input_keys(inputs: JobInputs, keys: IntArray, is_excluded: NDArray[np.bool_]) -> Digests:
+    """Hash each job's int64 `keys`, since `input_digest` cannot distinguish inputs with equal bytes."""
+    offsets = inputs.offsets[:2] if inputs.is_shared else inputs.offsets
+    digests = compute_input_digests({"key": keys.view("V8")}, is_excluded, offsets, inputs.rows)[1]
+    return np.broadcast_to(digests, len(inputs.offsets) - 1)

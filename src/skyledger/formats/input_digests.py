@@ -1,7 +1,6 @@
 """Recomputes the `input_count` and `input_digest` of a block's jobs from the manifests that it reads."""
 
 from collections.abc import Callable, Sequence
-from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,11 +38,8 @@ def _hash_source(
 ) -> tuple[NDArray[np.int64], Digests]:
     digests = {name: np.empty(len(inputs.job), DIGEST_DTYPE) for name in names}
     is_excluded = np.empty(len(inputs.job), np.bool_)
-    order = inputs.block.argsort(kind="stable")
-    starts = np.flatnonzero(np.diff(inputs.block[order], prepend=-1)).tolist()
-    for start, stop in pairwise([*starts, len(order)]):
-        rows = order[start:stop]
-        locations, jobs = read_locations(inputs.block.item(rows[0]), names), inputs.job[rows]
+    for block, rows in inputs.group_by_block():
+        locations, jobs = read_locations(block, names), inputs.job[rows]
         is_excluded[rows] = locations.is_excluded[jobs]
         for name, column in digests.items():
             column[rows] = locations.outputs[name].sha256[jobs]

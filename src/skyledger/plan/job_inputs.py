@@ -4,7 +4,9 @@ A job reads those that share its exposure, overlap it on the sky and have its ba
 have those. A survey job reads all, and all read it.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -41,6 +43,13 @@ class JobInputs:
     def is_shared(self) -> bool:
         """Whether every job reads every row."""
         return len(self.rows) == len(self.job) * (len(self.offsets) - 1)
+
+    def group_by_block(self) -> Iterator[tuple[int, IntArray]]:
+        """Yield each source block with its indexes into the columns."""
+        order = self.block.argsort(kind="stable")
+        starts = np.flatnonzero(np.diff(self.block[order], prepend=-1)).tolist()
+        for start, stop in pairwise([*starts, len(order)]):
+            yield self.block.item(order[start]), order[start:stop]
 
     def get_rows(self, job: int) -> NDArray[np.int32]:
         return self.rows[self.offsets[job] : self.offsets[job + 1]]

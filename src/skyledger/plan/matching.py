@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from skyledger.plan.arrays import BoolArray, IntArray, sort_unique
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.job_keys import JobKeys
 from skyledger.plan.plan import Plan
 from skyledger.specs.stages import Dimension
 
@@ -45,87 +46,139 @@ def select_exposures(plan: Plan, exposure_ids: Sequence[str]) -> BoolArray:
     return np.isin(ids, exposure_ids)
 
 
-def select_exposure_jobs(expander: PlanExpander, block: int, exposure_ids: Sequence[str]) -> BoolArray:
-    """Return which jobs of `block` process or read an image of one of the exposures."""
-    is_selected = select_exposures(expander.plan, exposure_ids)
-    if expander.plan.graph.get_dimension(block) is Dimension.DETECTOR:
+def select_exposure_jobs(
+    expander: PlanExpander, block: int, exposure_ids: Sequence[str], bands: Sequence[str] = ()
+) -> BoolArray:
+    """Return which jobs of `block` cover an image of one of the exposures, and of `bands` if it has any."""
+    plan, graph = expander.plan, expander.plan.graph
+    is_selected = np.isin(plan.exposures.band_names, bands or plan.exposures.band_names)[
+        plan.exposures.band_codes
+    ]
+    if exposure_ids or not bands:
+        is_selected &= select_exposures(plan, exposure_ids)
+    dimension = graph.get_dimension(block)
+    if dimension is Dimension.DETECTOR:
         return is_selected[expander.expand_image_block(block).exposure_index]
-    inputs = expander.expand_shard(block)
-    return np.logical_or.reduceat(is_selected[inputs.exposure_index][inputs.images], inputs.offsets[:-1])
+    if dimension is Dimension.SURVEY:
+        return np.array([is_selected.any()])
+    if dimension is Dimension.EXPOSURE:
+        return np.isin(
+            np.asarray(expander.expand_jobs(block).exposure_index), plan.exposures.first_rows[is_selected]
+        )
+    images = expander.expand_inputs(block, graph.stages[0].name)
+    return np.logical_or.reduceat(is_selected[images.keys.exposure_index][images.rows], images.offsets[:-1])
 
 
 class PlanMatcher:
-    """A job's key is its patch, or its exposure id and detector name. Thread-safe."""
+    """A job's key is its stage, and its patch, band, exposure id and detector name. Thread-safe."""
 
     def __init__(self, expander: PlanExpander, other: PlanExpander) -> None:
         self.expander = expander
         self.other = other
 
+    def has_stage(self, block: int) -> bool:
+        """Whether the other plan has a stage with the name and the dimension of this block's."""
+        stage = self.expander.plan.graph.get_stage(block)
+        other_stage = self.other.plan.graph.stages_by_name.get(stage.name)
+        return other_stage is not None and other_stage.dimension is stage.dimension
+
     def pair_jobs(self, block: int, jobs: IntArray) -> dict[int, JobPairs]:
         """Return those of `jobs` that the other plan has, by their block there."""
-        if self.expander.plan.graph.get_dimension(block) is Dimension.PATCH:
-            return self._pair_patch_jobs(block, jobs)
-        images = self.expander.expand_image_block(block)
-        exposure_index, detector = self._map_images(images.exposure_index[jobs], images.detector[jobs])
-        keys = encode_image_keys(exposure_index, detector)
-        rows = np.flatnonzero(keys >= 0)
+        if not self.has_stage(block):
+            return {}
+        stage, other = self.expander.plan.graph.get_stage(block), self.other.plan
+        keys = self._map_keys(self.expander.expand_jobs(block).select_rows(jobs))
+        rows = np.flatnonzero(keys.encode_keys() >= 0)
         if not len(rows):
             return {}
-        other_blocks, pairs = self.other.find_image_blocks(exposure_index[rows], detector[rows]), {}
-        for other_block in sort_unique(other_blocks).tolist():
-            selected, others = rows[other_blocks == other_block], self.other.expand_image_block(other_block)
-            other_keys = encode_image_keys(others.exposure_index, others.detector)
-            pairs[other_block] = JobPairs(jobs[selected], find_indexes(other_keys, keys[selected]))
+        jobs, keys = jobs[rows], keys.select_rows(rows)
+        if keys.patch is not None:
+            offsets = other.shards.find_shards(keys.patch, other.patch_order)
+        elif keys.exposure_index is None:
+            offsets = np.zeros(1, np.int64)
+        elif keys.detector is None:
+            offsets = other.exposure_blocks[keys.exposure_index]
+        else:
+            offsets = (
+                self.other.find_image_blocks(keys.exposure_index, keys.detector) - other.graph.shard_count
+            )
+        pairs, values = {}, keys.encode_keys()
+        for offset in sort_unique(offsets[offsets >= 0]).tolist():
+            other_block, rows = (
+                other.graph.stage_blocks[stage.name][offset],
+                np.flatnonzero(offsets == offset),
+            )
+            other_jobs = find_indexes(self.other.expand_jobs(other_block).encode_keys(), values[rows])
+            pairs[other_block] = JobPairs(jobs[rows], other_jobs).select_pairs(other_jobs >= 0)
         return pairs
 
     def find_paired_images(self, exposure_index: IntArray, detector: IntArray) -> BoolArray:
         """Return which images have a job with the same key in the other plan."""
         return encode_image_keys(*self._map_images(exposure_index, detector)) >= 0
 
-    def map_inputs(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
-        """Return each image's key in the other plan, or `NOT_FOUND` unless a patch job sees it as equal."""
-        plan, other = self.expander.plan, self.other.plan
-        other_images = self._map_images(exposure_index, detector)
-        keys = encode_image_keys(*other_images)
-        band_codes = self._band_codes[plan.exposures.band_codes[exposure_index]]
-        is_equal = (
-            (keys >= 0)
-            & (band_codes == other.exposures.band_codes[other_images[0]])
-            & (plan.exposures.ids.dtype.kind == other.exposures.ids.dtype.kind)
-            & (
-                plan.get_detector_numbers(exposure_index, detector)
-                == other.get_detector_numbers(*other_images)
+    def map_inputs(self, keys: JobKeys) -> IntArray:
+        """Return `encode_keys` in the other plan, or `NOT_FOUND` unless a reader sees the key as equal."""
+        plan, other, mapped = self.expander.plan, self.other.plan, self._map_keys(keys)
+        values = mapped.encode_keys()
+        is_equal = values >= 0
+        if (rows := keys.exposure_index) is not None and (other_rows := mapped.exposure_index) is not None:
+            is_equal &= (
+                self._band_codes[plan.exposures.band_codes[rows]] == other.exposures.band_codes[other_rows]
             )
-        )
-        return np.where(is_equal, keys, NOT_FOUND)
+            is_equal &= plan.exposures.ids.dtype.kind == other.exposures.ids.dtype.kind
+            if keys.detector is not None and mapped.detector is not None:
+                numbers = plan.get_detector_numbers(rows, keys.detector)
+                is_equal &= numbers == other.get_detector_numbers(other_rows, mapped.detector)
+        return np.where(is_equal, values, NOT_FOUND)
 
-    def find_unchanged_images(self, block: int) -> BoolArray:
-        """Return which jobs of an image block have an equal exposure row and geometry in the other plan."""
-        plan, other, images = self.expander.plan, self.other.plan, self.expander.expand_image_block(block)
-        exposure_index, detector = images.exposure_index, images.detector
-        other_index, other_detector = self._map_images(exposure_index, detector)
-        is_equal = self.map_inputs(exposure_index, detector) >= 0
+    def find_unchanged_jobs(self, block: int) -> BoolArray:
+        """Return which jobs get the same row and geometry from the other plan. Inputs are not compared."""
+        plan, other, keys = self.expander.plan, self.other.plan, self.expander.expand_jobs(block)
+        mapped = self._map_keys(keys)
+        if (exposure_index := keys.exposure_index) is None or (other_index := mapped.exposure_index) is None:
+            return np.ones(len(keys), np.bool_)
+        is_equal = self.map_inputs(keys) >= 0
         for name in ("ra", "dec", "rotation", "mjd"):
             values = getattr(plan.exposures, name)[exposure_index]
             other_values = getattr(other.exposures, name)[other_index]
             is_equal &= (values == other_values) | (np.isnan(values) & np.isnan(other_values))
-        is_equal &= (plan.camera.corners[detector] == other.camera.corners[other_detector]).all(axis=(1, 2))
+        if (detector := keys.detector) is None or (other_detector := mapped.detector) is None:
+            detector = other_detector = np.zeros(len(keys), np.int16)  # An exposure job sees this one's row.
+        else:
+            is_equal &= (plan.camera.corners[detector] == other.camera.corners[other_detector]).all(
+                axis=(1, 2)
+            )
         rows = np.flatnonzero(is_equal)
         is_equal[rows] = plan.rows.hash_rows(exposure_index[rows], detector[rows]) == other.rows.hash_rows(
             other_index[rows], other_detector[rows]
         )
         return is_equal
 
-    def _pair_patch_jobs(self, shard: int, jobs: IntArray) -> dict[int, JobPairs]:
-        other = self.other.plan
-        if other.patch_order != self.expander.plan.patch_order:
-            return {}
-        patches, pairs = self.expander.list_patches(shard)[jobs], {}
-        other_shards = sort_unique(other.shards.find_shards(patches, other.patch_order))
-        for other_shard in other_shards[other_shards >= 0].tolist():
-            other_jobs = find_indexes(self.other.list_patches(other_shard), patches)
-            pairs[other_shard] = JobPairs(jobs, other_jobs).select_pairs(other_jobs >= 0)
-        return pairs
+    def has_same_table_rules(self, block: int) -> bool:
+        """R24: whether both plans allow a detector job's rows in the same patches. True for other jobs."""
+        plan, stage = self.expander.plan, self.expander.plan.graph.get_stage(block)
+        if stage.dimension is not Dimension.DETECTOR or not plan.pipeline.stages[stage.name].tables:
+            return True
+        plans = plan, self.other.plan
+        return (
+            len({(item.patch_order, item.camera.margin, item.camera.has_rounded_margin) for item in plans})
+            == 1
+        )
+
+    def _map_keys(self, keys: JobKeys) -> JobKeys:
+        """Return `keys` with the other plan's indexes. Any value may be `NOT_FOUND`."""
+        if keys.patch is not None:
+            has_same_order = self.other.plan.patch_order == self.expander.plan.patch_order
+            return JobKeys(
+                len(keys),
+                patch=keys.patch if has_same_order else np.full(len(keys), NOT_FOUND),
+                band_code=None if keys.band_code is None else self._band_codes[keys.band_code],
+            )
+        if keys.exposure_index is None:
+            return keys
+        if keys.detector is None:
+            return JobKeys(len(keys), self._first_rows[keys.exposure_index])
+        return JobKeys(len(keys), *self._map_images(keys.exposure_index, keys.detector))
 
     def _map_images(self, exposure_index: IntArray, detector: IntArray) -> tuple[IntArray, IntArray]:
         """Return the other plan's exposure indexes and detectors. Either may be `NOT_FOUND`."""

@@ -5,15 +5,15 @@ from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 
 import numpy as np
-import pyarrow as pa
 from pyroaring import BitMap
 
 from skyledger.formats.external import read_file_contents
-from skyledger.formats.manifest import Manifest, read_source_rows
+from skyledger.formats.manifest import read_output_locations, read_source_rows
 from skyledger.formats.reused_rows import SourceRows
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import RpcError
 from skyledger.plan.matching import JobPairs, PlanMatcher
+from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.reuse import (
     READ_SOURCE_BLOCKS,
@@ -27,10 +27,11 @@ from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.work import Completion
 from skyledger.reuse import rows
 from skyledger.reuse.packs import PackAdopter, ensure_replicas
-from skyledger.specs.stages import Dimension
 from skyledger.store.client import StoreClient
+from skyledger.system.concurrency import process_items
 
 LEADER_TIMEOUT_S = 10.0
+MAX_CONCURRENT_READS = 8
 
 
 class BlockMatcher:
@@ -40,6 +41,7 @@ class BlockMatcher:
         self._request = request
         self.unmatched_jobs = BitMap.deserialize(request.jobs)
         self.completions: list[Completion] = []
+        self._input_locations: rows.InputLocations | None = None
 
     async def match_source(self, source: MatchSource, matcher: PlanMatcher) -> None:
         jobs = self.unmatched_jobs
@@ -109,38 +111,54 @@ class BlockMatcher:
 
     def _pair_jobs(self, matcher: PlanMatcher, candidates: BitMap) -> dict[int, JobPairs]:
         block, jobs = self._request.block, np.array(candidates.to_array(), np.int64)
-        if matcher.expander.plan.graph.get_dimension(block) is Dimension.DETECTOR:
-            jobs = jobs[matcher.find_unchanged_images(block)[jobs]]
-        return matcher.pair_jobs(block, jobs)
+        if not matcher.has_same_table_rules(block):
+            return {}
+        return matcher.pair_jobs(block, jobs[matcher.find_unchanged_jobs(block)[jobs]])
 
     async def _compare_inputs(
-        self, matcher: PlanMatcher, source_shard: int, source: SourceRows, pairs: JobPairs
+        self, matcher: PlanMatcher, source_block: int, source: SourceRows, pairs: JobPairs
     ) -> JobPairs:
-        """Return the patch jobs whose current inputs are those that they read."""
-        request, names = self._request, matcher.expander.plan.pipeline.catalog_stage.inputs
-        tables = {file.block: await self._read_digests(file, names, ()) for file in request.inputs}
-        blocks = await self._read_blocks(source.campaign, matcher.other.plan.graph.inputs[source_shard])
+        """Return the jobs whose current inputs are those that they read."""
+        request, expander = self._request, matcher.expander
+        if self._input_locations is None:
+            read_blocks = set(await asyncio.to_thread(rows.list_read_blocks, expander, request.block))
+            files = [(file, ()) for file in request.inputs if file.block in read_blocks]
+            self._input_locations = await self._read_locations(expander.plan, request.block, files)
+        indexes = await asyncio.to_thread(rows.list_read_blocks, matcher.other, source_block)
+        blocks = (await self._read_blocks(source.campaign, indexes)).values()
         try:
-            source_tables = {
-                index: await self._read_digests(block.seal.manifest, names[:1], block.holders)
-                for index, block in blocks.items()
-                if block.seal.excluded_job_count
-            }
+            source_locations = await self._read_locations(
+                matcher.other.plan,
+                source_block,
+                [(block.seal.manifest, block.holders) for block in blocks if block.seal.excluded_job_count],
+            )
         except RpcError as error:
             if error.is_overload or not request.skips_unreachable:
                 raise
             return pairs.select_pairs(slice(0))
-        current = await asyncio.to_thread(rows.fingerprint_current_inputs, matcher, request.block, tables)
+        current = await asyncio.to_thread(
+            rows.fingerprint_current_inputs, matcher, request.block, self._input_locations
+        )
         earlier = await asyncio.to_thread(
-            rows.fingerprint_source_inputs, matcher.other, source_shard, source, source_tables
+            rows.fingerprint_source_inputs, matcher.other, source_block, source, source_locations
         )
         for digests, earlier_digests in zip(current, earlier, strict=True):
             pairs = pairs.select_pairs(digests[pairs.jobs] == earlier_digests[pairs.other_jobs])
         return pairs
 
-    async def _read_digests(self, file: FileRef, names: Sequence[str], sites: Sequence[str]) -> pa.Table:
-        manifest = await asyncio.to_thread(Manifest, await self._stores.read_file(file, sites))
-        return await asyncio.to_thread(manifest.read_columns, [f"{name}_sha256" for name in names])
+    async def _read_locations(
+        self, plan: Plan, reader: int, files: Sequence[tuple[FileRef, Sequence[str]]]
+    ) -> rows.InputLocations:
+        """`files` has manifests that the block `reader` reads, each with other sites that hold it."""
+        names, locations = plan.pipeline.get_inputs(plan.graph.get_stage_name(reader)), {}
+
+        async def read_manifest(item: tuple[FileRef, Sequence[str]]) -> None:
+            contents, block = await self._stores.read_file(*item), item[0].block
+            outputs = names[plan.graph.get_stage_name(block)]
+            locations[block] = await asyncio.to_thread(read_output_locations, contents, outputs)
+
+        await process_items(read_manifest, files, MAX_CONCURRENT_READS)
+        return locations
 
     async def _read_blocks(self, campaign: str, blocks: list[int]) -> dict[int, SourceBlock]:
         return await self._leader.call(

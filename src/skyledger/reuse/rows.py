@@ -1,31 +1,25 @@
 """Which rows of a source's manifest may be reused, if their packs are present (R17, R18)."""
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
 from skyledger.formats.columns import convert_to_numpy, decode_strings, get_null_mask
-from skyledger.formats.digests import DIGEST_DTYPE, Digests, compute_input_digests, hash_input_keys
+from skyledger.formats.digests import DIGEST_DTYPE, Digests, hash_input_keys
+from skyledger.formats.input_digests import hash_block_inputs
+from skyledger.formats.manifest import OutputLocations
 from skyledger.formats.reused_rows import SourceRows, decode_origins, factorize_versions
 from skyledger.formats.software import factorize_uses
-from skyledger.plan.arrays import BoolArray, IntArray
-from skyledger.plan.expansion import PlanExpander, ShardInputs
-from skyledger.plan.matching import JobPairs, PlanMatcher, encode_image_keys, select_exposure_jobs
+from skyledger.plan.arrays import BoolArray, IntArray, sort_unique
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.job_inputs import JobInputs
+from skyledger.plan.matching import JobPairs, PlanMatcher, select_exposure_jobs
 from skyledger.protocol.reuse import MatchRequest
 from skyledger.protocol.software import SoftwareUse
 from skyledger.specs.reuse import RerunRule
 
-DigestTables = Mapping[int, pa.Table]  # By image block: the `NAME_sha256` columns of the patch inputs.
-
-
-class PatchFingerprints(NamedTuple):
-    """For each patch job of a shard, two digests over the images that are not excluded."""
-
-    keys: Digests  # The digest of the images' keys in the source's plan.
-    contents: Digests  # The manifest's `input_digest`.
+InputLocations = Mapping[int, OutputLocations]  # By input block.
 
 
 def select_candidate_rows(source: SourceRows, versions: Collection[tuple[str, str]]) -> BoolArray:
@@ -70,44 +64,49 @@ def apply_rerun_rules(
         if rule.campaigns:
             campaigns, codes = decode_origins(source.table)
             is_match &= np.isin([*campaigns, source.campaign], rule.campaigns)[codes[pairs.other_jobs]]
-        if rule.exposures:
-            is_match &= select_exposure_jobs(expander, block, rule.exposures)[pairs.jobs]
+        if rule.selects_images:
+            is_match &= select_exposure_jobs(expander, block, rule.exposures, rule.bands)[pairs.jobs]
         pairs = pairs.select_pairs(~is_match)
     return pairs
 
 
-def fingerprint_current_inputs(matcher: PlanMatcher, shard: int, tables: DigestTables) -> PatchFingerprints:
-    inputs = matcher.expander.expand_shard(shard)
-    is_excluded = _find_excluded_images(inputs, tables)
-    digests = {
-        name: np.empty(len(inputs.job), DIGEST_DTYPE)
-        for name in matcher.expander.plan.pipeline.catalog_stage.inputs
-    }
-    for block, table in tables.items():
-        rows = np.flatnonzero(inputs.block == block)
-        for name, column in digests.items():
-            column[rows] = convert_to_numpy(table[f"{name}_sha256"], DIGEST_DTYPE)[inputs.job[rows]]
-    return PatchFingerprints(
-        hash_input_keys(inputs, matcher.map_inputs(inputs.exposure_index, inputs.detector), is_excluded),
-        compute_input_digests(digests, is_excluded, inputs.offsets, inputs.images)[1],
-    )
+def fingerprint_current_inputs(matcher: PlanMatcher, block: int, locations: InputLocations) -> list[Digests]:
+    """Return each job's `input_digest`, and then for each source a digest of its inputs' keys.
+
+    The keys are those of the source campaign's plan. Excluded inputs count in neither.
+    """
+    expander = matcher.expander
+    columns = [hash_block_inputs(expander, block, lambda source_block, _: locations[source_block])[1]]
+    for source in expander.plan.graph.get_stage(block).sources:
+        inputs = expander.expand_inputs(block, source)
+        columns.append(
+            hash_input_keys(inputs, matcher.map_inputs(inputs.keys), _find_excluded(inputs, locations))
+        )
+    return columns
 
 
 def fingerprint_source_inputs(
-    expander: PlanExpander, shard: int, source: SourceRows, tables: DigestTables
-) -> PatchFingerprints:
-    """`tables` must have the input blocks that have an excluded job."""
-    inputs = expander.expand_shard(shard)
-    keys = encode_image_keys(inputs.exposure_index, inputs.detector)
-    return PatchFingerprints(
-        hash_input_keys(inputs, keys, _find_excluded_images(inputs, tables)),
-        convert_to_numpy(source.table["input_digest"], DIGEST_DTYPE),
-    )
+    expander: PlanExpander, block: int, source: SourceRows, locations: InputLocations
+) -> list[Digests]:
+    """`locations` must have the input blocks that have an excluded job."""
+    columns = [convert_to_numpy(source.table["input_digest"], DIGEST_DTYPE)]
+    for name in expander.plan.graph.get_stage(block).sources:
+        inputs = expander.expand_inputs(block, name)
+        columns.append(hash_input_keys(inputs, inputs.keys.encode_keys(), _find_excluded(inputs, locations)))
+    return columns
 
 
-def _find_excluded_images(inputs: ShardInputs, tables: DigestTables) -> BoolArray:
+def list_read_blocks(expander: PlanExpander, block: int) -> list[int]:
+    """Return those of the block's input blocks that one of its jobs reads."""
+    sources = expander.plan.graph.get_stage(block).sources
+    return [
+        item for name in sources for item in sort_unique(expander.expand_inputs(block, name).block).tolist()
+    ]
+
+
+def _find_excluded(inputs: JobInputs, locations: InputLocations) -> BoolArray:
     is_excluded = np.zeros(len(inputs.job), np.bool_)
-    for block, table in tables.items():
-        rows = np.flatnonzero(inputs.block == block)
-        is_excluded[rows] = get_null_mask(table[0])[inputs.job[rows]]
+    for block, rows in inputs.group_by_block():
+        if block in locations:
+            is_excluded[rows] = locations[block].is_excluded[inputs.job[rows]]
     return is_excluded

@@ -5,7 +5,8 @@ from typing import Annotated, Any
 import msgspec
 from msgspec.structs import asdict
 
-from skyledger.specs.pipeline import SYNTHETIC_MODULE, PipelineSpec
+from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.stages import Dimension
 from skyledger.specs.stored import AddedIn, StoredMap
 
 StageName = str
@@ -42,11 +43,24 @@ class RerunRule(StoredMap, frozen=True):
     """Forbids the reuse of the results that match every field that is set."""
 
     stage: StageName | None = None
-    exposures: tuple[str, ...] = ()  # A patch job matches if it reads one of these exposures.
+    exposures: tuple[str, ...] = ()  # A job matches if it covers an image of these exposures and `bands`.
     sites: tuple[str, ...] = ()
     versions: tuple[str, ...] = ()
     # The campaigns that ran the jobs. Set for a source that is later than the rule's campaign.
     campaigns: Annotated[tuple[str, ...], AddedIn(4)] = ()
+    bands: Annotated[tuple[str, ...], AddedIn(5)] = ()
+    dimension: Annotated[Dimension | None, AddedIn(5)] = None  # Selects all such stages, under any name.
+
+    @property
+    def selects_images(self) -> bool:
+        return bool(self.exposures or self.bands)
+
+    def matches_stage(self, pipeline: PipelineSpec, name: StageName) -> bool:
+        """A rule for a stage also applies to its second instances, which run the same code."""
+        stage = pipeline.get_stage(name)
+        if self.stage == "image" and self.selects_images and "image" not in pipeline.stages:
+            return stage.dimension is Dimension.DETECTOR  # The shorthand's rule for changed raw images.
+        return self.stage in (None, name, stage.repeats) and self.dimension in (None, stage.dimension)
 
     def matches_origin(self, campaign: str, site: str, version: str) -> bool:
         pairs = ((campaign, self.campaigns), (site, self.sites), (version, self.versions))
@@ -57,8 +71,8 @@ class ReuseSource(StoredMap, frozen=True):
     campaign: str
     rerun: tuple[RerunRule, ...] = ()  # From every later related campaign (R18.5).
 
-    def list_rules(self, stage: StageName) -> list[RerunRule]:
-        return [rule for rule in self.rerun if rule.stage in (None, stage)]
+    def list_rules(self, pipeline: PipelineSpec, stage: StageName) -> list[RerunRule]:
+        return [rule for rule in self.rerun if rule.matches_stage(pipeline, stage)]
 
 
 class Origin(StoredMap, frozen=True):
@@ -109,7 +123,7 @@ class ReuseSpec(StoredMap, frozen=True):
         A pipeline with an earlier `code_digest_version` ignores the version and the order of tables, so that
         its release still verifies.
         """
-        if origin.pipeline.stage_table != pipeline.stage_table:
+        if _describe_role(origin.pipeline, stage) != _describe_role(pipeline, stage):
             return ["stages"]
         is_strict, version = pipeline.code_digest_version >= 3, origin.pipeline.version
         settings, earlier = (_encode_settings(item, stage, is_strict) for item in (pipeline, origin.pipeline))
@@ -128,6 +142,17 @@ class ReuseSpec(StoredMap, frozen=True):
         if is_strict and version not in (pipeline.version, *self.reuse_versions.get(stage, ())):
             differences.append("version")  # R18.2
         return differences + _list_code_differences(pipeline, origin, stage)
+
+
+def _describe_role(pipeline: PipelineSpec, name: StageName) -> object:
+    """Return what the table of stages decides for a job. Its phase and its readers are not part of that."""
+    if pipeline.is_shorthand:
+        return pipeline.stage_table
+    if name not in pipeline.stages:
+        return None
+    stage = pipeline.get_stage(name)
+    sources = [(source, pipeline.get_stage(source).dimension) for source in stage.sources]
+    return stage.dimension, stage.has_catalog, stage.repeats, stage.gathers, sources
 
 
 def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageName) -> list[str]:
@@ -159,7 +184,8 @@ def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageN
 
 
 def has_same_code(first: PipelineSpec, second: PipelineSpec, stage: StageName) -> bool:
-    return _is_split(first) and first.stages[stage].code_digest == second.stages[stage].code_digest
+    specs = first.stages.get(stage), second.stages.get(stage)
+    return _is_split(first) and bool(specs[0] and specs[1] and specs[0].code_digest == specs[1].code_digest)
 
 
 def _is_split(pipeline: PipelineSpec) -> bool:
@@ -171,11 +197,11 @@ def _encode_settings(pipeline: PipelineSpec, stage: StageName, keeps_order: bool
     """Encoding distinguishes 1 from 1.0 and true, and makes NaN equal to itself."""
     spec, parameters = pipeline.stages[stage], pipeline.get_parameters(stage)
     settings: dict[str, Any] = asdict(pipeline) | asdict(spec) | {"parameters": parameters}
-    for reader in (item for item in pipeline.stage_table if stage in item.sources):
-        # A reader's `inputs` decide which pack holds each output.
-        settings[f"{reader.name}.inputs"] = sorted(pipeline.stages[reader.name].inputs)
-        if spec.module_name == SYNTHETIC_MODULE:
-            settings["parameters"] = parameters | dict.fromkeys(_SYNTHETIC_PATCH_PARAMETERS)
+    # The outputs that others read have their own packs, and a reused row keeps its packs.
+    key = f"{pipeline.stage_table[1].name}.inputs" if pipeline.is_shorthand else "the outputs that are read"
+    settings[key] = sorted(set(pipeline.list_read_outputs(pipeline.get_stage(stage))) - set(spec.publish))
+    if pipeline.is_shorthand and spec.is_synthetic and stage == pipeline.stage_table[0].name:
+        settings["parameters"] = parameters | dict.fromkeys(_SYNTHETIC_PATCH_PARAMETERS)
     return {
         name: msgspec.msgpack.encode(
             value, order=None if keeps_order and name in _ORDERED_FIELDS else "deterministic"

@@ -45,7 +45,7 @@ class Stage(StoredMap, frozen=True):
     index: int  # In its table, which is sorted by phase and where every stage follows its sources.
     name: str
     dimension: Dimension
-    sources: tuple[str, ...] = ()  # The stages whose outputs its jobs read, in the order of the table.
+    sources: tuple[str, ...] = ()  # The stages whose outputs its jobs read, in the order of its `inputs`.
     phase: int = 0  # An edge inside a phase is local, and every other is a barrier edge (R23).
     has_catalog: bool = False  # Its rows have the main catalog's columns, even without such an output.
     # The earlier detector stage of which this is a second instance. That is not one of `sources`.

@@ -13,13 +13,23 @@ from tests.simulation.invariants.violations import check_rule
 Row = dict[str, Any]
 
 
-def get_job_key(row: Row) -> tuple[int, ...]:
-    return (row["patch"],) if "patch" in row else (row["exposure_id"], row["detector"])
+def get_job_key(row: Row, stage_name: str = "") -> tuple[Any, ...]:
+    """Return a `pipeline.JobKey`, which has a stage's name only in a graph."""
+    values = (row[name] for name in ("exposure_id", "detector", "patch", "band") if name in row)
+    return (stage_name, *values) if stage_name else tuple(values)
 
 
-def read_accepted_rows(files: FileIndex, campaign: Any) -> dict[tuple[int, ...], Row]:
+def _get_key_prefix(campaign: Any, block: int) -> str:
+    return "" if campaign.spec.pipeline.is_shorthand else campaign.spec.graph.get_stage_name(block)
+
+
+def read_accepted_rows(files: FileIndex, campaign: Any) -> dict[tuple[Any, ...], Row]:
     manifests = map(files.get_manifest, filter(None, map(campaign.get_manifest, campaign.records)))
-    return {get_job_key(row): row for item in manifests for row in item.read_all_columns().to_pylist()}
+    return {
+        get_job_key(row, _get_key_prefix(campaign, item.header.block)): row
+        for item in manifests
+        for row in item.read_all_columns().to_pylist()
+    }
 
 
 def _select_provenance(row: Row) -> Row:
@@ -29,11 +39,12 @@ def _select_provenance(row: Row) -> Row:
 class ReuseChecker:
     def __init__(self, files: FileIndex) -> None:
         self._files = files
+        self._campaigns: dict[str, Any] = {}
         self._source_rows: dict[str, dict[tuple[int, ...], list[Row]]] = {}  # By successor and job key.
         self._carried_exclusions: dict[str, set[tuple[int, int]]] = {}  # By successor: blocks and jobs.
 
     def check_creation(self, facts: Mapping[str, Any], name: str) -> None:
-        campaign = facts[name]
+        campaign = self._campaigns[name] = facts[name]
         open_names = [other for other in facts if not facts[other].is_closed]
         check_rule("R17.1", open_names == [name], "the campaigns %s are open", open_names)
         rows = self._source_rows[name] = {}
@@ -61,7 +72,9 @@ class ReuseChecker:
                 continue
             is_excluded = row["outcome"] != "succeeded" or (block, job) in self._carried_exclusions[name]
             check_rule("R17.3", not is_excluded, "%s reused the excluded job %s", name, row)
-            originals = self._source_rows[name].get(get_job_key(row), [])
+            originals = self._source_rows[name].get(
+                get_job_key(row, _get_key_prefix(self._campaigns[name], block)), []
+            )
             check_rule("R17.7", _select_provenance(row) in originals, "%s is none of %s", row, originals)
             for output in manifest.header.outputs:
                 if row[f"{output}_size"]:

@@ -237,7 +237,9 @@ class Reuser:
             ancestor = self._context.machine.ledger.campaigns[source.campaign]
             digests = {schema.digest for schema in (ledger.catalog_schema, ancestor.catalog_schema) if schema}
             if not campaign.graph.get_stage(block).has_catalog or len(digests) <= 1:
-                sources.append(MatchSource(ancestor.spec.plan, source.list_rules(stage), confirmed_jobs))
+                sources.append(
+                    MatchSource(ancestor.spec.plan, source.list_rules(ledger.pipeline, stage), confirmed_jobs)
+                )
         failed_s = get_time() - self._failures[block].first_failed_at if block in self._failures else 0.0
         jobs = campaign.select_runnable_jobs(block, BitMap(range(campaign.graph.job_counts[block])))
         return MatchRequest(
