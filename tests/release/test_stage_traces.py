@@ -1,18 +1,25 @@
 """Traces through a graph with stages of every dimension."""
 
+import asyncio
+import dataclasses
 import itertools
 import json
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from prov.model import ProvDocument
 
 from skyledger.cli.main import main
+from skyledger.cli.trace_text import format_trace
 from skyledger.plan.expansion import PlanExpander
 from skyledger.release.trace import lineage
+from skyledger.release.trace.directory import open_tracer
 from skyledger.release.trace.relations import JobRelations
+from skyledger.release.trace.source import Page
 from skyledger.specs.stages import Dimension
 from tests.plan.stage_plans import build_stage_plan
+from tests.release.stage_campaigns import STAGES
 from tests.release.test_stages import read_rows
 
 DIMENSIONS = [dimension for dimension in Dimension if dimension is not Dimension.SURVEY]
@@ -138,3 +145,28 @@ def test_unknown_key_is_refused(run_trace, arguments, message):
 def test_row_beyond_its_leaf_is_refused(stage_release, run_trace):
     last_id = max(row["row_id"] for row in read_rows(stage_release, "sources"))
     assert "has no row with index" in run_trace("--table", "sources", "--object", last_id + 1, exit_code=2)
+
+
+def test_file_leads_to_its_readers_in_every_stage(stage_release):
+    tracer, graph = open_tracer(stage_release), build_stage_plan(STAGES).graph
+    reading_blocks = [graph.stage_blocks[name][0] for name in ("fit", "coadd")]
+
+    async def read_rows(selections):
+        """The first job of each of `reading_blocks` has read the file."""
+        replies = await tracer.read_rows([replace(item, external_file=None) for item in selections])
+        return [
+            replace(rows, file_readers=[0]) if item.external_file and item.block in reading_blocks else rows
+            for item, rows in zip(selections, replies, strict=True)
+        ]
+
+    trace = asyncio.run(
+        dataclasses.replace(tracer, read_rows=read_rows).trace_file("/flat.fits", Page(0, 10))
+    )
+    assert {name: count for name, count in trace.readers.job_counts.items() if count} == {
+        "fit": 1,
+        "coadd": 1,
+    }
+    assert [(stage.name, stage.jobs[0].block, stage.jobs[0].state) for stage in trace.stages] == [
+        (graph.get_stage_name(block), block, "accepted") for block in reading_blocks
+    ]
+    assert "1 fit jobs" in "\n".join(format_trace(trace))

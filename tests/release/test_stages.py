@@ -5,6 +5,7 @@ import hashlib
 import json
 import shutil
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
@@ -13,6 +14,7 @@ import requests
 from msgspec.structs import replace
 
 from skyledger.formats.manifest import HEADER_KEY
+from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.release import CandidateSelection, trim_records
 from skyledger.release import building
 from skyledger.release.environments import scan_uses
@@ -199,16 +201,27 @@ def test_reader_of_another_fit_fails(stage_campaign, tmp_path):
     assert problems
 
 
-def test_ungathered_source_refuses_the_release(stage_campaign, tmp_path):
-    campaign = stage_campaign.copy_campaign()
-    for block in campaign.plan.graph.stage_blocks["calibrate_tables"]:
-        record = campaign.blocks[block]
-        campaign.blocks[block] = replace(record, seal=replace(record.seal, excluded_job_count=0))
+def add_returned_source(campaign):
+    """Make a seal count one more row of `sources` than its manifest has."""
     record = campaign.blocks[block := campaign.plan.graph.stage_blocks["calibrate"][0]]
     counts = (record.seal.table_row_counts[0] + 1, *record.seal.table_row_counts[1:])
     campaign.blocks[block] = replace(record, seal=replace(record.seal, table_row_counts=counts))
+
+
+def test_ungathered_source_refuses_the_release(stage_campaign, tmp_path):
+    add_returned_source(campaign := stage_campaign.copy_campaign())
+    # A patch whose images are all excluded explains no missing row.
+    record = campaign.blocks[block := campaign.plan.graph.stage_blocks["calibrate_tables"][0]]
+    campaign.blocks[block] = replace(record, seal=replace(record.seal, excluded_job_count=1))
     with pytest.raises(ReleaseRefusedError, match=r"table 'sources' has 115 rows, .* returned 116"):
         campaign.publish_and_export(tmp_path / "release")
+
+
+def test_verification_recounts_the_returned_sources(stage_campaign, tmp_path):
+    add_returned_source(campaign := stage_campaign.copy_campaign())
+    campaign.spec = replace(campaign.spec, policy=replace(campaign.spec.policy, allow_distant_rows=True))
+    report = verify_release(campaign.publish_and_export(tmp_path / "release"))
+    assert report.problems == ["index/row_accounts.json: dropped_count of sources is 1; expected 0"]
 
 
 def test_candidate_has_the_shards_whose_stages_are_all_accepted(stage_campaign, tmp_path):
@@ -254,3 +267,12 @@ def test_uses_in_seals_equal_those_in_manifests(stage_campaign, monkeypatch):
 def test_stores_read_only_the_digests_of_other_shards_inputs(stage_campaign, stage_release, monkeypatch):
     monkeypatch.setattr("skyledger.release.sparse_copy.FIRST_READ_BYTES", 8)
     assert asyncio.run(verify_stored_release(stage_campaign))[0] == verify_release(stage_release)
+
+
+def test_search_ignores_an_exclusion_in_a_stage_that_only_the_fit_reads(stage_campaign, stage_release):
+    """Exposure 3 is excluded in `calibrate`, but the coadds read it from `reprocess`."""
+    plan = stage_campaign.plan
+    image = PlanExpander(plan).describe_images(np.array([3]), np.array([0]))
+    with serve_release(stage_release) as url:
+        page = requests.get(f"{url}/search", {"ra": image.ra[0], "dec": image.dec[0], "radius": 900}).text
+    assert "objects" in page and "clouds" not in page

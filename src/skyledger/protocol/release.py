@@ -157,6 +157,7 @@ class StageTotal(NamedTuple):
     job_count: int
     run_job_count: int  # Neither excluded, reused nor adopted.
     key_hash: int  # See `release.audit.job_keys`.
+    table_row_counts: dict[str, int]  # For each of the stage's `tables`.
 
 
 class AuditResult(msgspec.Struct, array_like=True):

@@ -21,7 +21,7 @@ from skyledger.protocol.release import (
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.release.accepted import BATCH_BYTES, group_by_holders, list_accepted_blocks
 from skyledger.release.accounting.model import MAX_POINTING_ERROR_DEG
-from skyledger.release.accounting.totals import SealedTotals, TableResult
+from skyledger.release.accounting.totals import SealedTotals, TableResult, has_excluded_reader
 from skyledger.release.accounting.verdict import TableVerdict
 from skyledger.release.fanout import StoreTask, run_store_tasks
 from skyledger.specs.pipeline import UNLOCATED_SUFFIX
@@ -51,8 +51,14 @@ async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Pla
 
     async def account_for_stage(stage: Stage, tables: list[str]) -> list[TableResult]:
         if stage.gathers and pipeline.get_stage(stage.gathers).dimension is Dimension.DETECTOR:
+            has_cone, has_exclusions = (
+                plan.cone is not None,
+                await has_excluded_reader(stores, records, stage),
+            )
             return [
-                totals.account_for_gathered_rows(stage, table, has_cone=plan.cone is not None)
+                totals.account_for_gathered_rows(
+                    stage, table, has_cone=has_cone, has_exclusions=has_exclusions
+                )
                 for table in tables
             ]
         replies: list[list[RowComparison]] = []

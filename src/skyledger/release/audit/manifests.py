@@ -68,7 +68,13 @@ class ManifestAuditor:
             )
             self._result.dropped_row_count += dropped_row_count or 0
             self._result.uncounted_block_count += dropped_row_count is None
-        self._result.stage_totals.append(StageTotal(stage.name, manifest.job_count, run_job_count, key_hash))
+        row_counts = {
+            name: int(convert_to_numpy(table[f"{name}_row_count"], np.int64).sum())
+            for name in self._plan.pipeline.stages[stage.name].tables
+        }
+        self._result.stage_totals.append(
+            StageTotal(stage.name, manifest.job_count, run_job_count, key_hash, row_counts)
+        )
 
     def _check_header(self, block: int, manifest: Manifest) -> None:
         audit, graph, header = self._audit, self._plan.graph, manifest.header

@@ -31,6 +31,8 @@ from skyledger.release.layout import ReleaseSummary
 from skyledger.release.leaf_index import merge_leaf_records
 from skyledger.release.operations import Operations, check_operations, list_valid_versions
 from skyledger.release.ownership import Ownership, check_history
+from skyledger.specs.pipeline import UNLOCATED_SUFFIX
+from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
 DocumentT = TypeVar("DocumentT")
@@ -137,6 +139,7 @@ class ReleaseAuditor:
         )
         expected_summary = expected_summary.with_required_site_count(self.operations.required_site_count)
         raise_problems(compare_summaries(self._summary, expected_summary) + self._compare_index_files())
+        raise_problems(self._compare_row_accounts())
 
     def check_software_uses(self) -> list[SoftwareUse]:
         """Return the uses whose records the caller must compare. Call it after `check_totals`."""
@@ -161,6 +164,26 @@ class ReleaseAuditor:
             ]
         actual = {path: b"" for path in self._checksums if layout.is_root_path(path, release_format)}
         raise_problems(compare_checksums(actual, dict.fromkeys(paths, b""), "the plan"))
+
+    def _compare_row_accounts(self) -> list[str]:
+        """Publication took these counts from the seals. Only rows dropped by patch jobs are not recounted."""
+        row_counts, problems = Counter[tuple[str, str]](), []
+        for item in self.total.stage_totals:
+            row_counts.update({(item.stage, name): count for name, count in item.table_row_counts.items()})
+        pipeline, tables = self._plan.pipeline, self._get_tables()
+        for name, account in (self._summary.row_accounts or {}).items():
+            stage, unlocated = pipeline.list_table_stages()[name], tables.get(name + UNLOCATED_SUFFIX)
+            expected = {"row_count": tables[name].row_count}
+            if not pipeline.is_shorthand:
+                expected["unlocated_count"] = unlocated.row_count if unlocated else 0
+            if stage.gathers and pipeline.get_stage(stage.gathers).dimension is Dimension.DETECTOR:
+                expected["dropped_count"] = row_counts[stage.gathers, name] - tables[name].row_count
+            problems += [
+                f"{layout.ROW_ACCOUNTS_PATH}: {key} of {name} is {getattr(account, key)}; expected {count}"
+                for key, count in expected.items()
+                if getattr(account, key) != count
+            ]
+        return problems
 
     def _get_tables(self) -> dict[str, Table | FlatTable]:
         return {**self.collection.tables, **self.collection.flat_tables}

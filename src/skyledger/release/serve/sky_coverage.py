@@ -15,12 +15,13 @@ from skyledger.formats.row_groups import RowGroups, get_footer_size
 from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
 from skyledger.plan.coverage import FootprintFinder, convert_to_vectors, sample_cone
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_positions
 from skyledger.plan.images import convert_to_ra_dec
 from skyledger.plan.search import find_cone_cells
 from skyledger.release import layout
 from skyledger.release.serve.catalog import ReleaseFiles
-from skyledger.specs.stages import Stage
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import InputError
 
@@ -57,6 +58,7 @@ class SkyCoverage:
         self._expander = expander
         self._plan = expander.plan
         self._has_exclusions = has_exclusions
+        self._image_stages = _list_image_stages(expander.plan.graph)
         self._finder = FootprintFinder(expander.plan)
         # By block: the reason of each excluded job, by its key columns.
         self._reasons: LRUCache[int, dict[tuple[Any, ...], str]] = LRUCache(
@@ -139,7 +141,10 @@ class SkyCoverage:
         for block in np.unique(blocks).tolist():
             if is_covered[pairs.points[blocks[pairs.images] == block]].all():
                 continue
-            reasons, images = await self._read_reasons(block), np.flatnonzero(is_block := blocks == block)
+            reasons, images = (
+                await self._read_image_reasons(block),
+                np.flatnonzero(is_block := blocks == block),
+            )
             is_used |= is_block
             ids = plan.exposures.ids[exposure_index[images]].tolist()
             numbers = plan.get_detector_numbers(exposure_index[images], detector[images]).tolist()
@@ -152,6 +157,16 @@ class SkyCoverage:
             is_covered[pairs.points[is_used[pairs.images]]] = True
         uncovering = np.unique(pairs.images[~is_covered[pairs.points]]).tolist()
         return is_observed, is_covered, [excluded[image] for image in uncovering]
+
+    async def _read_image_reasons(self, image_block: int) -> dict[tuple[Any, ...], str]:
+        """Return the images that each of `_image_stages` excludes."""
+        blocks = (self._plan.graph.get_parallel_block(image_block, stage) for stage in self._image_stages)
+        first, *others = [await self._read_reasons(block) for block in blocks]
+        return (
+            {key: reason for key, reason in first.items() if all(key in other for other in others)}
+            if others
+            else first
+        )
 
     async def _read_reasons(self, block: int) -> dict[tuple[Any, ...], str]:
         """Raises `InputError` if a candidate lacks `block`."""
@@ -168,6 +183,18 @@ class SkyCoverage:
         }
         self._reasons[block] = reasons
         return reasons
+
+
+def _list_image_stages(graph: BlockGraph) -> list[str]:
+    """Return the detector stages whose outputs reach the catalog through patch stages, or else the first."""
+    names = {graph.get_stage_name(0)}
+    for stage in reversed(graph.stages):
+        if stage.name in names and stage.dimension.has_patch:
+            names.update(stage.sources)
+    stages = [
+        stage.name for stage in graph.stages if stage.name in names and stage.dimension is Dimension.DETECTOR
+    ]
+    return stages or [graph.stages[0].name]
 
 
 async def _read_columns(files: ReleaseFiles, block: int, stage: Stage, names: Sequence[str]) -> Manifest:

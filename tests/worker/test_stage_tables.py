@@ -1,0 +1,71 @@
+"""The tables of stages other than the shorthand's patch stage (R24)."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from skyledger.formats.catalog import decode_table
+from skyledger.pipeline.planned_jobs import build_planned_batch
+from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.healpix import compute_centers
+from skyledger.worker.failures import OutputError
+from skyledger.worker.tables import TableEncoder
+from tests.plan.stage_plans import build_stage_plan
+from tests.release.stage_campaigns import STAGES
+
+
+def create_encoder(stage):
+    plan = build_stage_plan(STAGES)
+    block, spec = plan.graph.stage_blocks[stage][0], plan.pipeline.stages[stage]
+    batch = build_planned_batch(
+        PlanExpander(plan), block, np.arange(1), plan.pipeline, site="lyra", attempt=1
+    )
+    return TableEncoder(batch, 0, spec), batch[0]
+
+
+def test_source_outside_the_patches_of_its_image_fails_the_job():
+    encoder, job = create_encoder("calibrate")
+    table = pa.table({"ra": [job.ra, job.ra + 2], "dec": [job.dec, job.dec]})
+    with pytest.raises(
+        OutputError, match=r"'sources': 1 of 2 rows lie in patches that do not .*input_margin_arcsec"
+    ):
+        encoder.encode_tables({"sources": table})
+
+
+@pytest.mark.parametrize(
+    "ra", [pa.nulls(2), pa.array([None, np.inf]), pa.array([np.nan, None], pa.float32())]
+)
+def test_table_without_any_position_is_published_apart(ra):
+    encoded = create_encoder("calibrate")[0].encode_tables(
+        {"sources": pa.table({"ra": ra, "dec": [1.0, 2.0]})}
+    )
+    assert (encoded["sources"].leaf.row_count, encoded["sources_unlocated"].leaf.row_count) == (0, 2)
+    assert len(decode_table(encoded["sources"].leaf.contents)) == 2  # Its readers see every row.
+
+
+@pytest.mark.parametrize(
+    ("stage", "name", "columns", "message"),
+    [
+        ("calibrate", "sources", {"flux": [1.0]}, "needs one column 'ra'"),
+        ("calibrate", "sources", {"ra": ["a"], "dec": [1.0]}, "expected degrees as numbers"),
+        ("calibrate", "sources", {"ra": [1.0], "dec": [1.0], "patch": [1]}, "'patch' is reserved"),
+        ("summarize", "visit", {"exposure_id": [-5]}, "has the value -5, but the job's exposure_id is"),
+        ("coadd", "peaks", {"flux": [1.0]}, "either 'ra' and 'dec'"),
+    ],
+)
+def test_invalid_table_fails_the_job_that_returned_it(stage, name, columns, message):
+    with pytest.raises(OutputError, match=message):
+        create_encoder(stage)[0].encode_tables({name: pa.table(columns)})
+
+
+def test_unmatched_source_in_another_patch_is_counted():
+    encoder, job = create_encoder("measure")
+    other_ra, other_dec = compute_centers(job.patch ^ 1, job.order)
+    shapes = {
+        "catalog_row": [None, None],
+        "ra": [job.ra, float(other_ra)],
+        "dec": [job.dec, float(other_dec)],
+    }
+    encoded = encoder.encode_tables({"catalog": pa.table({}), "shapes": pa.table(shapes)})
+    assert decode_table(encoded["shapes"].leaf.contents)["object_id"].to_pylist() == [None]
+    assert (encoded["shapes"].summary.dropped_count, encoded["shapes_unlocated"].leaf.row_count) == (1, 0)
