@@ -66,10 +66,14 @@ class TracedStage(msgspec.Struct, kw_only=True):
     jobs: list[TracedJob]  # One page, in the order of their keys.
 
     def describe_extent(self) -> str:
+        if self.stage_job_count == 1:
+            return "its only job"
         if self.survey_stage is None:
             return f"{'at least ' * self.is_truncated}{self.job_count:,} of its {self.stage_job_count:,} jobs"
         text = f"all of its {self.stage_job_count:,} jobs, through stage {self.survey_stage}"
-        return text + f"; {self.job_count:,} nearby ones are listed" * (self.job_count < self.stage_job_count)
+        return text + f"; the list has the nearest {self.job_count:,}" * (
+            self.job_count < self.stage_job_count
+        )
 
 
 class Impact(msgspec.Struct, kw_only=True):
