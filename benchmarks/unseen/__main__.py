@@ -11,6 +11,7 @@ from pathlib import Path
 from queue import SimpleQueue
 
 from benchmarks.unseen.generator import write_scenario
+from benchmarks.unseen.timeline import format_timeline
 
 CORES_PER_RUN = 8
 
@@ -22,14 +23,19 @@ def measure_seed(seed: int, directory: Path, cores: list[int]) -> float:
     with (directory / "run.log").open("w") as log:
         subprocess.run([*command, path, "--output", directory / "run"], stdout=log, stderr=log, check=False)
     report = json.loads((directory / "run" / "report.json").read_text())
+    timeline = format_timeline(directory / "run") if report["makespan_s"] else ""
     if not report["verified"]:
-        print(f"{seed}: failed ({description}): {report['error'] or report['refusal_reasons']}", flush=True)
+        cause = report["error"] or report["refusal_reasons"]
+        print(f"{seed}: failed ({description}): {cause}\n{timeline}", flush=True)
         return 0.0
     bound_s, makespan_s = report["lower_bound_s"], report["makespan_s"]
     total_s = report["slot_count"] * makespan_s
-    uses = " ".join(f"{use} {value / total_s:.2f}" for use, value in report["slot_seconds"].items())
+    uses = " ".join(f"{use[:6]} {value / total_s:.0%}" for use, value in report["slot_seconds"].items())
     ratio = bound_s / makespan_s
-    print(f"{seed}: {bound_s:.0f} / {makespan_s:.0f} s = {ratio:.3f} ({description}); {uses}", flush=True)
+    print(
+        f"{seed}: {bound_s:.0f} / {makespan_s:.0f} s = {ratio:.3f} ({description})\n{timeline}; {uses}",
+        flush=True,
+    )
     return ratio
 
 
