@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from skyledger.cli.common import ClusterOption, run_coroutine
@@ -73,7 +74,10 @@ class Observer:
 
     async def _resubmit_campaign(self) -> None:
         ancestry = await read_ancestry(self._client, self._campaign, supersedes=False)
-        await self._client.submit_campaign(self._campaign, self._plan, ancestry)
+        # The first submission may have been from another directory, whose files the plan lists.
+        (submitted, *_) = (await self._client.get_outline(self._campaign.name)).pipelines
+        pipeline = msgspec.structs.replace(self._plan.pipeline, submitted_files=submitted.submitted_files)
+        await self._client.submit_campaign(self._campaign, replace(self._plan, pipeline=pipeline), ancestry)
 
     async def _poll_status(self) -> None:
         name = (await self._client.get_status(timeout_s=STATUS_TIMEOUT_S)).campaign
