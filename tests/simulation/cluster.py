@@ -236,6 +236,7 @@ class SimulatedCluster:
         await self._retry_command(lambda client: client.submit_campaign(config, self.plan), site)
 
     async def publish_release(self, site: str = LYRA) -> Release:
+        await self.wait_until(lambda: self.campaign.is_approved, "every stage is approved")
         return await self._retry_command(partial(publish_release, campaign=self.campaign.spec.name), site)
 
     async def wait_for_stage(self, stage_name: str) -> None:

@@ -68,6 +68,10 @@ class CampaignFacts(NamedTuple):
         return all(map(self.get_manifest, self.records))
 
     @property
+    def is_approved(self) -> bool:
+        return not any(self.awaits_approval(blocks[0]) for blocks in self.spec.graph.stage_blocks.values())
+
+    @property
     def is_cancelled(self) -> bool:
         return any(isinstance(record.action, Cancel) for record in self.actions)
 
@@ -323,6 +327,7 @@ class LedgerChecker:
         check_rule(
             "P4", after.is_complete, "campaign %s is published with unaccepted blocks", after.spec.name
         )
+        check_rule("approval", after.is_approved, "campaign %s is published unapproved", after.spec.name)
         for file in self.list_release_files(after):
             copies = self._files.count_synced_copies(file, since=attempt_start)
             for site in copies:
