@@ -49,6 +49,9 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
         output_directory.absolute() / "history",
         output_directory / "release",
     )
+    # Campaign files are submitted from several directories, so none may contain the pipeline's package.
+    (pipeline_directory := output_directory.absolute() / "pipeline").mkdir(parents=True)
+    scenario = replace(scenario, directory=str(pipeline_directory))
     try:
         with (
             mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)),

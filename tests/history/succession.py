@@ -28,7 +28,7 @@ class SuccessionRun(ScenarioRun):
         super().__init__(testbed)
         self._history_directory = history_directory
         self._cancel_after_s = cancel_after_s
-        campaign, directory = testbed.scenario.campaign, history_directory.parent
+        campaign, directory = testbed.scenario.campaign, testbed.scenario.directory
         self._first_path = write_campaign(replace(campaign, name=CANCELLED_CAMPAIGN), directory)
         self._second_path = write_campaign(campaign, directory)
 
@@ -79,7 +79,7 @@ class ReuseRun(SuccessionRun):
         campaign = self._scenario.campaign
         policy = replace(campaign.policy, keep_intermediates=True)
         source = replace(campaign, name=SUPERSEDED_CAMPAIGN, reuse_from=None, rerun=(), policy=policy)
-        await self._submit_file(write_campaign(source, self._history_directory.parent))
+        await self._submit_file(write_campaign(source, self._scenario.directory))
 
     async def _publish_release(self) -> None:
         await asyncio.sleep(SUPERSEDE_AFTER_S)

@@ -126,6 +126,17 @@ class FaultInjector:
         if cluster.settings.has_finite_capacity:
             self._weights |= {self.overload_node: 4, self.overload_site: 8, self.fill_queues: 10}
 
+    def omit_data_loss(self) -> None:
+        """A site that has yet to form has no fault budget."""
+        for fault in (
+            self.wipe_disk,
+            self.roll_back_disk,
+            self.replace_machine,
+            self.install_foreign_disk,
+            self.corrupt_disk,
+        ):
+            del self._weights[fault]
+
     async def inject_faults(self, fault_count: int, window_s: float) -> None:
         """Start `fault_count` faults within about `window_s`, and return once all are undone."""
         async with asyncio.TaskGroup() as tasks:

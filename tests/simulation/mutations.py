@@ -245,6 +245,12 @@ MUTATIONS = {
         "skyledger.worker.preparation.LeasePreparer._describe_lease": _run_jobs_without_inputs
     },
     "no_approval": {"skyledger.ledger.campaign.Campaign.awaits_approval": lambda *_: False},
+    "no_r25_receipts": {"skyledger.ledger.membership.list_void_receipts": lambda *_: []},
+    "no_r25_retirement": {
+        "skyledger.client.sites.SiteChanger._find_retirement_blocker": mock.AsyncMock(return_value=None),
+        "skyledger.ledger.membership._count_dependent_blocks": lambda *_: 0,
+    },
+    "no_r25_revocation": {"skyledger.ledger.membership._list_open_blocks": lambda *_: []},
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

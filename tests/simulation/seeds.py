@@ -15,6 +15,7 @@ from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.graphs import GRAPHS, draw_graph
 from tests.simulation.invariants.violations import check_rule
+from tests.simulation.life_cycle import RandomLifeCycle
 from tests.simulation.loop import SimulatedProcess
 from tests.simulation.machine_faults import MachineFaults
 from tests.simulation.operations import RandomOperator
@@ -44,6 +45,7 @@ SITE_COUNTS = (3, 3, 3, 4, 5)
 STAGE_NAMES = (("image", "patch"), ("calibrate", "measure"), ("patch", "image"))
 FIRST_GRAPH_SEED = 2_000_000  # From this seed, the pipeline is a random or a named `Graph`.
 GRAPH_SITE_COUNTS = (3,) * 8 + (4, 4, 4, 5)
+LIFE_CYCLE_SEEDS = (3, 6, 10)  # By `seed % 16`.
 NAMED_GRAPH_RATE = 0.3
 OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
@@ -52,12 +54,15 @@ class Profile(enum.Enum):
     TRANSIENT = enum.auto()  # Overlapping faults that end, and at most one lost site.
     PERMANENT = enum.auto()  # A minority of each site, and one site or link, never return.
     MINORITY = enum.auto()  # Only minority crashes, which must not revoke anything.
+    LIFE_CYCLE = enum.auto()  # During faults that end, a site is lost and replaced, and another is added.
     OVERLOAD = enum.auto()  # A fleet overloads one site, which must recover. Nothing is published.
 
 
 def get_profile(seed: int) -> Profile:
     if seed % OVERLOAD_INTERVAL == OVERLOAD_INTERVAL - 1 and seed < FIRST_GRAPH_SEED:
         return Profile.OVERLOAD
+    if seed >= FIRST_GRAPH_SEED and seed % 16 in LIFE_CYCLE_SEEDS:
+        return Profile.LIFE_CYCLE
     return {8: Profile.PERMANENT, 9: Profile.MINORITY}.get(seed % 16, Profile.TRANSIENT)
 
 
@@ -132,7 +137,8 @@ def _draw_shape(settings: Settings) -> Settings:
 def _draw_graph_settings(settings: Settings) -> Settings:
     """Use small sites and short faults, since the earlier seeds cover the layers that know no stages."""
     random = Random(f"graph-{settings.seed}")
-    further_shares = random.choices((0, 0.2, 1), k=random.choice(GRAPH_SITE_COUNTS) - len(SITES))
+    site_counts = (3, 4, 4, 5) if get_profile(settings.seed) is Profile.LIFE_CYCLE else GRAPH_SITE_COUNTS
+    further_shares = random.choices((0, 0.2, 1), k=random.choice(site_counts) - len(SITES))
     graph = random.choice(list(GRAPHS.values())) if random.random() < NAMED_GRAPH_RATE else draw_graph(random)
     return replace(
         settings,
@@ -166,6 +172,7 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
         Profile.TRANSIENT: _run_transient_faults,
         Profile.PERMANENT: _run_permanent_faults,
         Profile.MINORITY: _run_minority_crashes,
+        Profile.LIFE_CYCLE: _run_life_cycle,
     }[get_profile(cluster.settings.seed)]
     if any(stage.needs_approval for stage in cluster.plan.graph.stages):
         SimulatedProcess("approver").create_task(RandomOperator(cluster).approve_stages())
@@ -211,6 +218,19 @@ async def _run_minority_crashes(cluster: SimulatedCluster, injector: FaultInject
     await asyncio.gather(
         *(injector.crash_minority(site, CAMPAIGN_WINDOW_S / 2) for site in cluster.settings.sites)
     )
+
+
+async def _run_life_cycle(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
+    life_cycle = RandomLifeCycle(cluster)
+    life_cycle.withhold_site()
+    injector.omit_data_loss()
+    await cluster.submit_campaign(site=random.choice(cluster.surviving_sites))
+    await asyncio.gather(
+        life_cycle.add_site(CAMPAIGN_WINDOW_S),
+        life_cycle.replace_site(CAMPAIGN_WINDOW_S),
+        injector.inject_faults(random.randint(0, 10), 2 * CAMPAIGN_WINDOW_S),
+    )
+    await life_cycle.destroy_second_site()
 
 
 async def _run_permanent_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:

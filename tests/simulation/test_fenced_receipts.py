@@ -5,12 +5,15 @@ from unittest import mock
 
 import pytest
 
+from skyledger.config.campaign import Policy
 from skyledger.protocol.control import FenceSite, ResumeSite
 from skyledger.protocol.ledger import Checkpoint
 from skyledger.registry.leader.ledger_link import LedgerLink
 from tests.simulation.cluster import CAMPAIGN
-from tests.simulation.scripting import simulate_cluster
+from tests.simulation.loop import SimulatedProcess
+from tests.simulation.scripting import simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN
+from tests.simulation.site_changes import open_changer, rebuild_site, start_incarnation, wait_until_in_service
 
 
 @pytest.mark.slow
@@ -43,3 +46,36 @@ async def test_status_names_the_fence_that_stops_acceptance_while_another_site_i
         assert f"`skyledger site resume {NORTHMOOR}`" in status.problem_details[0].remedy
     await cluster.operators[LYRA].commit_action(CAMPAIGN, ResumeSite(NORTHMOOR))
     await cluster.wait_for_acceptance()
+
+
+@pytest.mark.slow
+@simulate_cluster(shares=ONLY_LYRA, pipeline={"job_seconds": 0.1})
+async def test_checkpoint_that_follows_a_rebuild_gets_other_receipts(cluster):
+    async def rebuild_and_propose(link, command):
+        if isinstance(command, Checkpoint):
+            if not rebuilds:
+                cluster.destroy_site(site := command.blocks[0].receipt.site)
+                rebuilds.append(SimulatedProcess("operator").create_task(replace_site(site)))
+            await asyncio.shield(rebuilds[0])
+        return await propose_command(link, command)
+
+    async def replace_site(site):
+        await asyncio.sleep(3)
+        start_incarnation(cluster, site, (await open_changer(cluster, site).rebuild_site()).incarnation)
+        await wait_until_in_service(cluster, site)
+
+    rebuilds, propose_command = [], LedgerLink.propose_command
+    with mock.patch.object(LedgerLink, "propose_command", rebuild_and_propose):
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+    assert cluster.monitor.event_counts["refused Checkpoint"] >= 1
+
+
+@pytest.mark.slow
+@simulate_cluster(policy=Policy(fence_after_s=1.0, reassign="on_demand"), pipeline={"job_seconds": 1.5})
+async def test_site_that_is_rebuilt_before_a_takeover_runs_its_blocks_again(cluster):
+    await start_campaign(cluster)
+    cluster.destroy_site(NORTHMOOR)
+    await rebuild_site(cluster, NORTHMOOR)
+    assert any(item.owner == NORTHMOOR and item.epoch == 2 for item in cluster.campaign.records.values())
+    await cluster.finish_campaign()

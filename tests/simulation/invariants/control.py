@@ -2,8 +2,16 @@
 
 from pyroaring import BitMap
 
-from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune
-from skyledger.protocol.ledger import Checkpoint, Reassign, SiteModes
+from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune, RetireSite, SiteChange
+from skyledger.protocol.ledger import (
+    ChangeSite,
+    Checkpoint,
+    Proposal,
+    Reassign,
+    SiteModes,
+    SiteRecord,
+    UpgradeCluster,
+)
 from skyledger.protocol.operator import Status
 from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.ledger import LedgerChecker, LedgerFacts
@@ -36,6 +44,35 @@ class ControlChecker:
             is_fenced = item.receipt.site in (*self.modes.silent, *self.modes.fenced)
             is_repeated = previous[command.campaign].get_manifest(item.seal.manifest.block)
             check_rule("R6", is_repeated or not is_fenced, "%s counted under %s", item.receipt, self.modes)
+
+    def check_membership(self, proposal: Proposal, previous_modes: SiteModes, previous: LedgerFacts) -> None:
+        """R25, for a proposal that the ledger has applied."""
+        command, claims = proposal.command, [(proposal.site, proposal.site_incarnation)]
+        if isinstance(command, ChangeSite):
+            if self.modes.records != previous_modes.records:
+                self._check_site_change(command.change, previous)
+            return
+        if isinstance(command, Checkpoint):
+            claims += [
+                (item.receipt.site, item.receipt.site_incarnation)
+                for item in command.blocks
+                if item.receipt.site != proposal.site
+                and not previous[command.campaign].get_manifest(item.seal.manifest.block)
+            ]
+        for site, incarnation in () if isinstance(command, UpgradeCluster) else claims:
+            record = previous_modes.records.get(site, SiteRecord())
+            is_member = incarnation == record.incarnation and not record.is_retired
+            check_rule("R25.1", is_member, "incarnation %d of %s counted in %s", incarnation, site, proposal)
+
+    def _check_site_change(self, change: SiteChange, previous: LedgerFacts) -> None:
+        for name, campaign in self._ledger.facts.items():
+            for block, record in campaign.records.items():
+                old = previous[name].records[block]
+                check_rule("R25.3", change.site not in record.holders, "%s left %s", change, record)
+                if old.owner == change.site and not (old.seal or campaign.is_closed):
+                    check_rule("R25.3", record.epoch > old.epoch, "%s did not revoke %s", change, old)
+                if isinstance(change, RetireSite) and change.site in old.holders:
+                    check_rule("R25.2", len(record.holders) >= 2, "%s left %s", change, record)
 
     def check_acknowledgement(self, request: CommitAction) -> None:
         campaigns = self._ledger.facts

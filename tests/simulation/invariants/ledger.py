@@ -310,7 +310,9 @@ class LedgerChecker:
             isinstance(command, ChangeSite) and old.owner == new.owner == command.change.site
         )
         check_rule("R7", is_justified and new.epoch > old.epoch, "%s became %s", old, new)
-        for move in command.moves if isinstance(command, Reassign) else ():
+        if isinstance(command, ChangeSite):
+            return
+        for move in command.moves:
             check_rule("R7", before.records[move.block].epoch == move.expected_epoch, "%s is outdated", move)
         has_cause = any(move.block == block for move in command.moves) or any(
             after.records[source].epoch > before.records[source].epoch

@@ -70,7 +70,7 @@ class Monitor:
         _check_version(node, machine.cluster_version)
         previous, facts = self.ledger.facts, copy_facts(machine.ledger)
         if self.ledger_group.check_entry(node, decision.sequence, data, (facts, machine.ledger.site_modes)):
-            self.control.modes = machine.ledger.site_modes
+            previous_modes, self.control.modes = self.control.modes, machine.ledger.site_modes
             if self.control.modes.drained:
                 self.allowed_moves.add(MoveReason.DRAIN)
             proposal = PROPOSAL_CODEC.decode(data)
@@ -82,6 +82,8 @@ class Monitor:
             self.ledger.check_transition(
                 proposal, decision, facts, min(starts, default=proposal.time) - START_TIMESTAMP
             )
+            if not decision.refusal:
+                self.control.check_membership(proposal, previous_modes, previous)
             if decision.refusal:
                 self.event_counts[f"refused {type(proposal.command).__name__}"] += 1
             elif isinstance(proposal.command, Checkpoint):

@@ -43,12 +43,14 @@ def check_exclusions(files: FileIndex, campaign: CampaignFacts, is_bad_job: Call
     graph = campaign.spec.graph
     for block in range(graph.block_count):
         names = list(graph.get_dimension(block).key_columns)
-        stage_names = [graph.get_stage_name(block)] * (len(graph.stages) > 2)  # Only a graph's keys have one.
+        stage = graph.get_stage(block)
+        # Only a graph's keys start with the stage. A second instance inherits the first one's exclusions.
+        prefixes = [(stage.name,), (stage.repeats or stage.name,)] if len(graph.stages) > 2 else [()]
         manifest = files.get_manifest(campaign.get_manifest(block))
         for row in manifest.read_columns([*names, "exclusion_reason"]).to_pylist():
             if (row["exclusion_reason"] or "").startswith(POLICY_REASON_PREFIX):
-                key = (*stage_names, *map(row.get, names))
-                check_rule("R20", is_bad_job(key), "a good job is excluded: %s", row)
+                keys = ((*prefix, *map(row.get, names)) for prefix in prefixes)
+                check_rule("R20", any(map(is_bad_job, keys)), "a good job is excluded: %s", row)
 
 
 def _read_coadds(files: FileIndex, manifest: FileRef) -> Iterator[tuple[int, list[ImageDigest]]]:
