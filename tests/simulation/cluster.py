@@ -314,7 +314,8 @@ class SimulatedCluster:
 
 def _is_transient(error: RpcError | ReleaseRefusedError) -> bool:
     if isinstance(error, ReleaseRefusedError):
-        return not error.is_permanent
+        # `publish_release` has waited for the approvals, of which this site has yet to learn.
+        return not error.is_permanent or any("is not approved" in reason for reason in error.reasons)
     return error.code in (*RETRYABLE_CODES, ErrorCode.NOT_FOUND)  # A cut-off site may lack the campaign.
 
 
