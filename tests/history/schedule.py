@@ -13,6 +13,8 @@ from skyledger.config.scenario import OWNER_SITE, Action, Fault, FaultRole, Scen
 CAMPAIGN_PATH = Path(__file__).with_name("campaign.toml")
 GRAPH_PATH = Path(__file__).with_name("graph.toml")
 FIRST_GRAPH_SEED = 2_000_000
+REBUILD_PERIOD = 3  # Of the seeds with a graph.
+FAULT_ACTIONS = tuple(action for action in Action if action not in (Action.ADD_SITE, Action.RETIRE_SITE))
 SITE_ACTIONS = (Action.ISOLATE_SITE, Action.KILL_SITE, Action.DESTROY_SITE)
 LINK_ACTIONS = (Action.CUT_LINK, Action.LIMIT_LINK, Action.RESET_LINK)
 DATA_LOSS_ACTIONS = (
@@ -22,7 +24,7 @@ DATA_LOSS_ACTIONS = (
     Action.ROLLBACK_DISK,
     Action.CORRUPT_DISK,
 )
-ACTION_WEIGHTS = dict.fromkeys(Action, 1.0) | {
+ACTION_WEIGHTS = dict.fromkeys(FAULT_ACTIONS, 1.0) | {
     Action.ISOLATE_SITE: 2,
     Action.KILL: 3,
     Action.DESTROY_SITE: 0.7,
@@ -45,12 +47,26 @@ def draw_scenario(seed: int) -> Scenario:
     exposures = replace(campaign.exposures, synthetic=replace(campaign.exposures.synthetic, seed=seed))
     testbed = replace(scenario.testbed, registry_nodes=random.choice((3, 5)))
     faults = _draw_faults(random, scenario.sites, testbed.registry_nodes // 2)
+    if seed >= FIRST_GRAPH_SEED and seed % REBUILD_PERIOD == 0:
+        faults = _add_rebuild(random, faults, random.choice(scenario.sites))
     return replace(
         scenario,
         campaign=replace(campaign, policy=policy, exposures=exposures),
         testbed=testbed,
         faults=(*faults, _draw_barrier_fault(random)) if seed >= FIRST_GRAPH_SEED else tuple(faults),
     )
+
+
+def _add_rebuild(random: Random, faults: list[Fault], site: str) -> list[Fault]:
+    """No other site is lost, and `site` loses no disk, since it has no fault budget until it has formed."""
+    kept = (
+        fault
+        for fault in faults
+        if fault.action != Action.DESTROY_SITE
+        and not (fault.site == site and fault.action in DATA_LOSS_ACTIONS)
+    )
+    at_s, duration_s = round(random.uniform(5, 2 * LAST_TRIGGER_S), 1), random.randint(2, 20)
+    return [*kept, Fault(Action.DESTROY_SITE, site, at_s=at_s, duration_s=duration_s)]
 
 
 def _draw_barrier_fault(random: Random) -> Fault:
@@ -67,7 +83,7 @@ def _draw_barrier_fault(random: Random) -> Fault:
 def _draw_faults(random: Random, sites: list[str], minority_count: int) -> list[Fault]:
     """The whole run counts as one interval between repairs, because the schedule cannot wait for one."""
     has_site_faults = random.random() >= MINORITY_ONLY_RATE
-    actions = [action for action in Action if has_site_faults or action not in SITE_ACTIONS]
+    actions = [action for action in FAULT_ACTIONS if has_site_faults or action not in SITE_ACTIONS]
     loss_limits = {Role.REGISTRY: minority_count, Role.STORE: 1}
     loss_counts: Counter[tuple[str, Role]] = Counter()
     faults: list[Fault] = []

@@ -14,7 +14,7 @@ from tests.history.checker.history import History
 from tests.history.checker.promises import find_violations
 from tests.history.checker.release import load_release
 from tests.history.run import RunResult, run_checked_scenario
-from tests.history.schedule import CAMPAIGN_PATH, draw_scenario
+from tests.history.schedule import CAMPAIGN_PATH, FAULT_ACTIONS, draw_scenario
 from tests.history.workload import Workload, draw_workload
 
 FAULTS = (
@@ -74,7 +74,7 @@ def test_missing_files_are_detected(
 def test_fifty_seeds_cover_every_action_and_configuration() -> None:
     scenarios = list(map(draw_scenario, range(50)))
     faults = [fault for scenario in scenarios for fault in scenario.faults]
-    assert {fault.action for fault in faults} == set(Action)
+    assert {fault.action for fault in faults} == set(FAULT_ACTIONS)
     assert {fault.at_event for fault in faults if fault.action == Action.DESTROY_SITE} == {None, "publish"}
     assert len({(item.testbed.registry_nodes, item.campaign.policy.reassign) for item in scenarios}) == 4
 

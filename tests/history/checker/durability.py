@@ -98,7 +98,9 @@ def _has_cause(history: History, reason: str, site: str, observation: Event) -> 
             return any(fault.get_interval(machine)[0] <= observation.time_s - MIN_STALL_S for fault in causes)
         case "loss":
             lost_count = sum(fault.count for fault in stores if fault.action in DATA_LOSS_ACTIONS)
-            return lost_count >= sizes["pack_copies"]
+            return lost_count >= sizes["pack_copies"] or any(
+                fault.action == "destroy_site" for fault in faults
+            )
     return False
 
 
