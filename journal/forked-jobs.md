@@ -36,3 +36,19 @@ A run has 600 forked jobs or 12,000 others, and includes a final poll of about a
 So a fork costs about 14 ms, and its observation 7 ms more. In one process, the tracer stopped the two listings of the working directory after each job.
 They are now skipped once its ctime is too old for a change to share it. Two calls of `stat` remain.
 `benchmarks.function_overhead` gave no usable comparison on four such cores: several runs exceeded their timeout of 90 s.
+
+## The cost of a worker's start
+
+A one-slot worker whose module imports astropy, pandas and scipy (1.3 CPU-s alone) used 11.5 CPU-s before its first job. For each stage it imported the module
+in an inspection, and again under the tracer, which triples the cost: 48,000 stops at about 55 µs, over half of that in the kernel. A job that built an Arrow array then imported pandas,
+and its child imported everything once more. With several slots, the server also imported the pipeline under the tracer, only to list its libraries.
+
+| Change | CPU-s to the first job, one run each on a busy machine |
+| --- | --- |
+| Before | 11.5 |
+| The inspection lists the libraries. Every server preloads them and pandas, and serves all stages of its module that have equal variables | 12.9 and 13.5: worse, because both stages' inspections now traced every Python call |
+| One inspection for a module, a trace function that returns early, and a search for `TMPDIR` in batches | 9.3 |
+
+Later stages of a module now start without any import of a library. A one-slot worker pays for pandas even if no job needs it.
+
+Not built: sharing a server's observation within a machine, so that later workers check its facts and import without a tracer. It would save about 4 of the 9.3 CPU-s.

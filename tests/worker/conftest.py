@@ -85,7 +85,8 @@ def install_function(install_pipeline, monkeypatch):
     def install(body, definition="def", header="", stage="image", imports="", **keys):
         body = textwrap.indent(textwrap.dedent(body), "    ")
         source = SOURCE.format(body=body, definition=definition, header=header, stage=stage, imports=imports)
-        return install_pipeline(source, **{stage: keys})
+        # Only a real inspection lists the libraries that a fork server imports.
+        return install_pipeline(source, inspects_in_child=bool(imports), **{stage: keys})
 
     monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
     return install

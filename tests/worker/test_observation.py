@@ -25,9 +25,10 @@ def patch(job): ...
 """
 KILL_TRACER = """
 import os
-if not os.path.exists("{marker}"):
+tracer_pid = int(open("/proc/self/status").read().split("TracerPid:")[1].split()[0])  # 0 in the inspection.
+if tracer_pid and not os.path.exists("{marker}"):
     os.mkdir("{marker}")
-    os.kill(int(open("/proc/self/status").read().split("TracerPid:")[1].split()[0]) or os.getpid(), 9)
+    os.kill(tracer_pid, 9)
 """
 
 

@@ -13,13 +13,13 @@ import sys
 import tempfile
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
-from skyledger.pipeline.loader import Pipeline
+from skyledger.pipeline.loader import Libraries, Pipeline
 from skyledger.protocol.resources import MIB_PER_GB, Resources
 from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE
 from skyledger.software.context import Context
@@ -37,7 +37,7 @@ from skyledger.worker.processes.timeouts import limit_running_time
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 SERVER_EXIT_TIMEOUT_S = 0.2
 IMPORT_TIMEOUT_S = 600.0
-START_TIMEOUT_S = 2 * IMPORT_TIMEOUT_S  # A function's server imports its libraries twice.
+START_TIMEOUT_S = 2 * IMPORT_TIMEOUT_S  # A function's server imports its libraries first.
 STATE_SAMPLE_COUNT = 5
 STATE_SAMPLE_INTERVAL_S = 0.02
 MAX_PENDING_FORKS = 8  # This many fork requests fit in the socket's buffer, so sending never blocks.
@@ -48,15 +48,16 @@ class FunctionProgram(NamedTuple):
 
     pipeline: Pipeline
     stage_name: str
-    has_siblings: bool  # Whether the stage may have several children at once, or a new one for each call.
+    libraries: Libraries
     channel: socket.socket
 
 
 class _StageServer:
     """The worker's end of a function's server."""
 
-    def __init__(self, requests: socket.socket) -> None:
+    def __init__(self, requests: socket.socket, key: object) -> None:
         self.requests = requests
+        self.key = key  # Stages with equal keys share the server.
         self.observation_descriptor = os.memfd_create("observation")
         weakref.finalize(self, os.close, self.observation_descriptor)  # A child may outlive `requests`.
 
@@ -241,7 +242,7 @@ class ForkServer:
 
 
 class _ServerProcess:
-    """A `fork_server`, and the further one that it has started for each stage's function."""
+    """A `fork_server`, and the further one that it has started for each module of functions."""
 
     def __init__(self, environment: dict[str, str], search_path: list[str]) -> None:
         self._search_path = search_path
@@ -255,7 +256,7 @@ class _ServerProcess:
                 process_group=0,
             )
             self._requests = requests.dup()
-        self._stage_servers: dict[tuple[str, bool], _StageServer] = {}
+        self._stage_servers: list[_StageServer] = []
         self._pipeline: Pipeline | None = None
 
     def close(self) -> None:
@@ -286,30 +287,43 @@ class _ServerProcess:
 
     def _close_stage_servers(self) -> None:
         while self._stage_servers:
-            self._stage_servers.popitem()[1].requests.close()
+            self._stage_servers.pop().requests.close()
 
     def _open_stage_server(self, function: FunctionProgram, environment: dict[str, str]) -> _StageServer:
-        pipeline, stage_name, has_siblings, _ = function
+        pipeline, stage_name, libraries, _ = function
         if pipeline is not self._pipeline:  # A library may have changed since the previous load.
             self._close_stage_servers()
             self._pipeline = pipeline
-        server = self._stage_servers.get(key := (stage_name, has_siblings))
-        if server and server.requests.fileno() >= 0:
-            return server
         context, parent_directory = get_tracing_context(pipeline, stage_name), tempfile.gettempdir()
-        arguments = self._build_arguments(preloading.__name__)
         module_name = pipeline.spec.stages[stage_name].module_name
+        key = module_name, libraries, environment, context
+        self._stage_servers = [server for server in self._stage_servers if server.requests.fileno() >= 0]
+        if server := next((server for server in self._stage_servers if server.key == key), None):
+            return server
+        arguments = self._build_arguments(preloading.__name__)
         requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with requests, server_requests, open(os.memfd_create("launch"), "w+b") as file:
-            pickle.dump(fork_server.ServerLaunch(arguments, environment, context, parent_directory), file)
-            file.seek(0)
-            server = self._stage_servers[key] = _StageServer(requests.dup())
-            descriptors = [server_requests.fileno(), file.fileno(), server.observation_descriptor]
+        with (
+            requests,
+            server_requests,
+            _open_pickle(
+                fork_server.ServerLaunch(arguments, environment, context, parent_directory)
+            ) as launch,
+            _open_pickle(Preload(module_name, libraries, parent_directory)) as preload,
+        ):
+            self._stage_servers.append(server := _StageServer(requests.dup(), key))
+            descriptors = [server_requests.fileno(), launch.fileno(), server.observation_descriptor]
             socket.send_fds(self._requests, [pickle.dumps(None)], descriptors)
-            requests.send(
-                pickle.dumps(Preload(module_name, parent_directory, IMPORT_TIMEOUT_S, has_siblings))
-            )
+            socket.send_fds(requests, [b"\0"], [preload.fileno()])
         return server
+
+
+@contextlib.contextmanager
+def _open_pickle(value: object) -> Iterator[BinaryIO]:
+    """Unlike a socket's message, the file has no size limit."""
+    with open(os.memfd_create("message"), "w+b") as file:
+        pickle.dump(value, file)
+        file.seek(0)
+        yield file
 
 
 async def _read_greeting(reader: asyncio.StreamReader, server: _StageServer | None) -> tuple[int, str] | None:

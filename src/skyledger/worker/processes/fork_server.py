@@ -1,8 +1,8 @@
 """Forks a worker's children, which then share its imports and need no interpreter start.
 
 The worker cannot fork them itself, because it has threads, connections and the plan. The first server forks
-commands, and starts one further server for each function. That is a new interpreter, so that a tracer sees
-everything that it imports.
+commands, and starts one further server for each module of functions. That is a new interpreter, so that a
+tracer sees everything that it imports.
 
 A server's stdin is a socket to the worker, and it exits when that closes. Each message is a pickle:
 

@@ -1,7 +1,7 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
-The worker first sends a `Setup`, which the child answers after the import with a `FunctionStage`, or in an
-inspection with its `InputError`. Each later message is a list of `Request`s or a `ReplyBatch`.
+The worker first sends a `Setup`, which the child answers after the import with None. Each later message is a
+list of `Request`s or a `ReplyBatch`. Alternatively, it sends only an `Inspection`.
 A `SharedWorkspaceError` in place of a batch voids all running calls.
 """
 
@@ -24,7 +24,7 @@ import numpy.random
 from skyledger.pipeline import ExcludeJob
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.jobs import Batch
-from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
+from skyledger.pipeline.loader import CONVERSION_LIBRARY, CallStyle, FunctionStage, load_function
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.procfs import read_resident_bytes
@@ -36,6 +36,7 @@ from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.import_state import ImportState
 from skyledger.worker.processes.job_forks import JobForker
 from skyledger.worker.processes.launches import Launch
+from skyledger.worker.processes.library_list import LibraryLister
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
@@ -50,10 +51,15 @@ class Setup(NamedTuple):
     config: StageSpec
     is_shared: bool = False  # Whether the process runs calls concurrently.
     uses_debugger: bool = False
-    is_inspection: bool = False  # Whether the process only imports the function.
     isolates_calls: bool = False  # Whether each call starts from the state after the import.
     # pyarrow imports pandas, if it is installed, when it first converts a list. Each fork would repeat that.
     imports_pandas: bool = False
+
+
+class Inspection(NamedTuple):
+    """The reply is the first stage's `InputError`, or a `FunctionStage` for each stage that has none."""
+
+    configs: dict[str, StageSpec]  # By stage name. They have one module.
 
 
 class Request(NamedTuple):
@@ -79,27 +85,41 @@ def serve_calls(_launch: Launch, descriptors: list[int]) -> None:
     os.register_at_fork(after_in_child=_reset_termination_signal)
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
-    setup: Setup = channel.read_message()
+    setup: Setup | Inspection = channel.read_message()
+    if isinstance(setup, Inspection):
+        channel.send_message(_inspect_stages(setup.configs, workspace))
+        return
     if setup.config.inputs:
         install_row_digests()
-    settings = read_process_settings()
     import_state = ImportState()
-    try:
-        stage = load_function(setup.stage_name, setup.config)
-    except InputError as error:
-        if not setup.is_inspection:
-            raise
-        channel.send_message(error)
-        return
-    has_side_effects = read_process_settings() != settings
+    stage = load_function(setup.stage_name, setup.config)
     if setup.imports_pandas:
-        importlib.import_module("pandas")
+        importlib.import_module(CONVERSION_LIBRARY)
     workspace.start_calls()
-    has_side_effects |= not workspace.is_reusable
     server = _Server(channel, stage, workspace, import_state, setup)
-    channel.send_message(replace(stage, function=None, has_import_side_effects=has_side_effects))
+    channel.send_message(None)
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
+
+
+def _inspect_stages(
+    configs: dict[str, StageSpec], workspace: Workspace
+) -> dict[str, FunctionStage] | InputError:
+    settings, stages = read_process_settings(), dict[str, FunctionStage]()
+    lister = LibraryLister(next(iter(configs.values())).module_name)
+    for name, config in configs.items():
+        try:
+            stages[name] = load_function(name, config)
+        except InputError as error:
+            if not stages:
+                return error
+    libraries, has_side_effects = lister.finish_list(), read_process_settings() != settings
+    workspace.start_calls()
+    has_side_effects |= not workspace.is_reusable
+    return {
+        name: replace(stage, function=None, has_import_side_effects=has_side_effects, libraries=libraries)
+        for name, stage in stages.items()
+    }
 
 
 def _reset_termination_signal() -> None:
@@ -137,7 +157,7 @@ class _Server(JobHooks):
             problem = import_state.find_fork_problem() if workspace.is_reusable else "a file or a process"
             self._import_cause = problem and f"the import leaves {problem}"
         self._forker = JobForker() if setup.isolates_calls and not self._import_cause else None
-        self._had_pandas = "pandas" in sys.modules
+        self._had_pandas = CONVERSION_LIBRARY in sys.modules
         self._is_shared = setup.is_shared
         self._uses_debugger = setup.uses_debugger
         self._pid = os.getpid()
@@ -263,7 +283,9 @@ class _Server(JobHooks):
         cause = self._import_cause
         if self._forker and self._import_state.has_used_generator():
             cause = "a job drew from a random generator that the import has created or seeded"
-        has_imported_pandas = bool(self._forker) and not self._had_pandas and "pandas" in sys.modules
+        has_imported_pandas = (
+            bool(self._forker) and not self._had_pandas and CONVERSION_LIBRARY in sys.modules
+        )
         is_reusable = self._workspace.is_reusable and not cause and not has_imported_pandas
         if self._isolates_calls or not (is_reusable or self._is_shared):
             self._import_state.flush_files()

@@ -95,6 +95,7 @@ class FunctionProcess:
         self._isolates_calls = not (
             stage.config.shares_module_state or key.is_shared or stage.can_run_in_worker
         )
+        self._libraries = stage.libraries
         self._signal_names: list[str] = []  # Those from outside since the last reply.
         self._config = key.pipeline.stages[key.stage_name].config
         self._stage_id = key.pipeline.spec.version, key.stage_name
@@ -152,9 +153,7 @@ class FunctionProcess:
     async def _run_child(self, stack: contextlib.AsyncExitStack) -> None:
         channel, child_channel = map(stack.enter_context, socket.socketpair())
         resources, name = self.key.resources, str(self._config.function or self._config.batch_function)
-        is_reimported = self._stage_id in self._context.reimported_stages
-        has_siblings = (self._context.slot_count > 1 or is_reimported) and not self.key.is_shared
-        program = FunctionProgram(self.key.pipeline, self.key.stage_name, has_siblings, child_channel)
+        program = FunctionProgram(self.key.pipeline, self.key.stage_name, self._libraries, child_channel)
         child = await stack.enter_async_context(
             self._context.fork_server.open_child(name, resources, program)
         )

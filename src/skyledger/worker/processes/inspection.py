@@ -8,7 +8,9 @@ from dataclasses import replace
 from pathlib import Path
 
 from skyledger.pipeline.loader import (
+    CONVERSION_LIBRARY,
     FunctionStage,
+    Libraries,
     Pipeline,
     Stage,
     format_setting,
@@ -19,7 +21,7 @@ from skyledger.protocol.resources import Resources, convert_to_mib
 from skyledger.system.errors import InfrastructureError, InputError
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
-from skyledger.worker.processes.function_server import Setup
+from skyledger.worker.processes.function_server import Inspection
 from skyledger.worker.processes.timeouts import limit_running_time
 
 
@@ -34,7 +36,9 @@ async def load_stages(
             if config.command:
                 stages[name] = await asyncio.to_thread(load_command, name, config, directory)
             elif config.is_builtin:
-                stages[name] = await asyncio.to_thread(load_function, name, config)
+                stage = await asyncio.to_thread(load_function, name, config)
+                library_names = () if stage.can_run_in_worker else (CONVERSION_LIBRARY,)
+                stages[name] = replace(stage, libraries=Libraries(library_names))
             else:
                 stages[name] = await inspect_function(pipeline, name, fork_server)
     return replace(pipeline, stages=stages)
@@ -42,30 +46,44 @@ async def load_stages(
 
 async def inspect_function(pipeline: Pipeline, name: str, fork_server: ForkServer) -> FunctionStage:
     """Import the stage's function in a child like a job's. Raises `InputError`."""
+    if name not in pipeline.inspected_stages:
+        pipeline.inspected_stages.update(await _inspect_module(pipeline, name, fork_server))
+    return pipeline.inspected_stages[name]
+
+
+async def _inspect_module(pipeline: Pipeline, name: str, fork_server: ForkServer) -> dict[str, FunctionStage]:
+    """Also inspect the other stages that import the same module with the same key `variables`."""
     config = pipeline.spec.stages[name]
+    configs = {name: config} | {
+        other_name: other
+        for other_name, other in pipeline.spec.stages.items()
+        if not other.command
+        and (other.module_name, other.variables) == (config.module_name, config.variables)
+    }
     subject = f"{format_setting(name, config)}: the import"
     resources = Resources(config.cores or 0, convert_to_mib(config.memory_gb))
     channel, child_channel = socket.socketpair()
     with channel, child_channel:
-        program = FunctionProgram(pipeline, name, False, child_channel)
+        program = FunctionProgram(pipeline, name, Libraries(), child_channel)
         try:
             async with fork_server.open_child(subject, resources, program) as child:
                 child_channel.close()
                 # A job whose import exceeds the limit runs again with more memory.
                 child.start_program([], config.max_file_bytes, limits_memory=False)
-                setup = Setup(name, config, is_inspection=True)
-                return await _request_stage(child, AsyncChannel(channel), setup)
+                return await _request_stages(child, AsyncChannel(channel), Inspection(configs))
         except (InfrastructureError, OSError) as error:
             raise InputError(f"{subject} has no child process under TMPDIR: {error}") from error
 
 
-async def _request_stage(child: ChildProcess, channel: AsyncChannel, setup: Setup) -> FunctionStage:
+async def _request_stages(
+    child: ChildProcess, channel: AsyncChannel, inspection: Inspection
+) -> dict[str, FunctionStage]:
     try:
         async with limit_running_time(IMPORT_TIMEOUT_S):
-            await channel.send_message(setup)
+            await channel.send_message(inspection)
             with contextlib.suppress(ConnectionError, EOFError):
                 await channel.wait_for_message()
-                reply: FunctionStage | Exception = await channel.read_message()
+                reply: dict[str, FunctionStage] | Exception = await channel.read_message()
                 if isinstance(reply, Exception):
                     raise InputError(str(reply))
                 return reply

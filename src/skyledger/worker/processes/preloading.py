@@ -1,61 +1,58 @@
-"""The fork server of one function. It imports the installed libraries once for all the function's children.
+"""The fork server of one module's functions. It imports the installed libraries once for all their children.
 
 Each child imports the pipeline's own modules, so that it has its own random generators, files and threads.
 """
 
-import ast
 import contextlib
 import gc
+import hashlib
 import importlib
 import os
 import pickle
-import re
-import signal
+import socket
 import sys
-import sysconfig
 import tempfile
-from functools import cache, partial
+from collections.abc import Sequence
+from functools import partial
 from itertools import filterfalse
 from pathlib import Path, PurePath
-from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
+from skyledger.pipeline.loader import Libraries
 from skyledger.software.evaluation import JOB_DIRECTORY_PREFIX
-from skyledger.system.python_source import parse_source
-from skyledger.worker.processes.fork_server import MAX_MESSAGE_BYTES, prepare_server, serve_requests
+from skyledger.worker.processes.fork_server import prepare_server, serve_requests
 from skyledger.worker.processes.forks import fork_process, has_children
 from skyledger.worker.processes.function_server import serve_calls
 from skyledger.worker.processes.import_state import is_generator_type, read_global_generators
 from skyledger.worker.processes.tracing import leave_tracer
 
-_LIBRARY_PATH = re.compile(f"/(site|dist)-packages/|^{re.escape(sysconfig.get_path('stdlib'))}/")
 # Compiled code may keep TMPDIR where `_holds_text` cannot see it. In a child, this names its own directory.
 _IMPORT_TMPDIR = "/proc/thread-self/cwd"
-# Executing these nodes can neither change nor read a library's state. `ImportFrom` is checked separately.
-_INERT_STATEMENTS = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Expr | ast.If | ast.Try
-_INERT_OPERANDS = ast.Constant | ast.Name | ast.Tuple | ast.List | ast.Dict | ast.alias | ast.arg
 
 
 def main() -> None:
-    """The first message is a `Preload`, and the last argument is the id of this process's tracer."""
+    """The first message has a file with a `Preload`. The last argument is the id of this process's tracer."""
     prepare_server()
-    preload: Preload = pickle.loads(os.read(sys.stdin.fileno(), MAX_MESSAGE_BYTES))
-    preload.run_server(int(sys.argv.pop()))
+    with socket.socket(fileno=os.dup(sys.stdin.fileno())) as requests:
+        _, descriptors, _, _ = socket.recv_fds(requests, 1, 1)
+    if descriptors:  # Otherwise the worker has exited.
+        with open(descriptors[0], "rb") as file:
+            preload: Preload = pickle.load(file)
+        preload.run_server(int(sys.argv.pop()))
     os._exit(0)
 
 
 class Preload(NamedTuple):
     module_name: str
+    libraries: Libraries
     parent_directory: str
-    timeout_s: float
-    is_enabled: bool  # A stage with only one child would only start later.
 
     def run_server(self, tracer_pid: int) -> None:
         def serve_with_libraries() -> None:
             with tempfile.TemporaryDirectory(prefix=JOB_DIRECTORY_PREFIX, dir=self.parent_directory) as path:
                 os.chdir(path)
                 os.environ["TMPDIR"], tempfile.tempdir = _IMPORT_TMPDIR, None
-                can_share = _import_libraries(self._list_libraries(), Path(path).name)
+                can_share = _import_libraries(self.libraries.names, Path(path).name)
             os.chdir("/")
             if can_share:
                 leave_tracer(tracer_pid)
@@ -63,7 +60,7 @@ class Preload(NamedTuple):
             else:
                 print(f"each child imports the libraries of {self.module_name} itself", file=sys.stderr)
 
-        if self.is_enabled:
+        if self.libraries.names and self._has_inspected_sources():
             # `multiprocessing` records the working directory on import, which is harmless.
             importlib.import_module("multiprocessing")
             gc.freeze()
@@ -71,101 +68,16 @@ class Preload(NamedTuple):
         leave_tracer(tracer_pid)
         serve_requests(serve_calls)  # The call returns at once if the socket has closed meanwhile.
 
-    def _list_libraries(self) -> list[str]:
-        """Import the pipeline in a temporary process, and return the modules that may precede that import.
-
-        The list is in the order in which the imports began, because one library may configure another.
-        It ends at the first statement outside the libraries that is not known to be inert.
-        """
-
-        def is_library(name: str, path: object) -> bool:
-            return name.partition(".")[0] != own_package and bool(_LIBRARY_PATH.search(str(path)))
-
-        def end_list() -> None:
-            sys.settrace(None)
-            if finder in sys.meta_path:
-                sys.meta_path.remove(finder)
-                paths = {name: getattr(sys.modules.get(name), "__file__", None) for name in started_names}
-                names = [name for name, path in paths.items() if is_library(name, path)]
-                # The side effects of the pipeline's extension modules cannot be traced.
-                other_paths = {path for name, path in paths.items() if path and not is_library(name, path)}
-                if other_paths <= namespaces.keys() and not any(map(_has_stale_import, namespaces.values())):
-                    print(*names, file=file, flush=True)
-                    settings.append(_read_import_settings())
-
-        def trace_frame(frame: FrameType, event: str, _argument: object) -> Any:
-            path = frame.f_code.co_filename
-            if event == "call":
-                name = frame.f_globals.get("__name__", "")
-                if path != frame.f_globals.get("__file__") or name in known_names or is_library(name, path):
-                    return None
-                namespaces[path] = frame.f_globals
-            elif event == "exception" or frame.f_lineno in _find_side_effects(path):
-                end_list()
-            return trace_frame
-
-        def import_pipeline() -> None:
-            os.setsid()
-            signal.setitimer(signal.ITIMER_REAL, self.timeout_s)
-            for target in (sys.stdin, sys.stdout, sys.stderr):
-                os.dup2(os.open(os.devnull, os.O_RDWR), target.fileno())
-            sys.meta_path.insert(0, finder)
-            sys.settrace(trace_frame)
-            with contextlib.suppress(BaseException):  # A child reports the error.
-                importlib.import_module(self.module_name)
-                end_list()
-                # pyarrow imports pandas, if that is installed, when a job first converts a list.
-                if "pandas" not in sys.modules and settings == [_read_import_settings()]:
-                    print("pandas", file=file, flush=True)
-            os._exit(0)
-
-        own_package = self.module_name.partition(".")[0]  # It may be installed like a library.
-        known_names, started_names = set(sys.modules), list[str]()
-        finder: Any = SimpleNamespace(find_spec=lambda name, *_: started_names.append(name))
-        namespaces: dict[str, dict[str, Any]] = {}  # The globals of each traced module, by its path.
-        settings: list[object] = []  # The value of `_read_import_settings` where the list ended.
-        with open(os.memfd_create("libraries"), "r+") as file:
-            os.waitpid(pid := fork_process(import_pipeline), 0)
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(pid, signal.SIGKILL)
-            file.seek(0)
-            return file.read().split()
+    def _has_inspected_sources(self) -> bool:
+        """The tracer records these reads, so a later edit of a source replaces this server."""
+        try:
+            sources = self.libraries.source_digests
+            return all(hashlib.sha256(Path(path).read_bytes()).digest() == digest for path, digest in sources)
+        except OSError:
+            return False
 
 
-def _read_import_settings() -> object:
-    return dict(os.environ), list(sys.path)
-
-
-@cache
-def _list_nodes(path: str) -> list[Any]:
-    return [node for node in ast.walk(parse_source(Path(path).read_bytes())) if hasattr(node, "lineno")]
-
-
-@cache
-def _find_side_effects(path: str) -> set[int]:
-    """Return the numbers of the lines that do more than import, name a literal or define a plain function."""
-    line_numbers: set[int] = set()
-    for node in _list_nodes(path):
-        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
-            line_numbers.update(decorator.lineno for decorator in node.decorator_list)
-        elif not isinstance(node, _INERT_STATEMENTS | _INERT_OPERANDS):
-            line_numbers.add(node.lineno)
-    return line_numbers
-
-
-def _has_stale_import(namespace: dict[str, Any]) -> bool:
-    """Return whether a value of `from MODULE import NAME` has since been replaced in that module."""
-    for node in _list_nodes(namespace["__file__"]):
-        if isinstance(node, ast.ImportFrom) and not node.level and node.module in sys.modules:
-            exported = vars(sys.modules[node.module])
-            for alias in node.names:
-                value = namespace.get(alias.asname or alias.name)
-                if value is not None and exported.get(alias.name, value) is not value:
-                    return True
-    return False
-
-
-def _import_libraries(names: list[str], directory_name: str) -> bool:
+def _import_libraries(names: Sequence[str], directory_name: str) -> bool:
     """Return False if the imports left state that forks would lose or must not share."""
 
     def record_new_path(event: str, arguments: tuple[Any, ...]) -> None:
@@ -195,16 +107,15 @@ def _import_libraries(names: list[str], directory_name: str) -> bool:
 
 
 def _holds_text(values: list[Any], texts: tuple[str, ...]) -> bool:
-    """Search and consume `values`, with their referents that the garbage collector does not track."""
+    """Search `values`, and one level at a time their referents that the garbage collector does not track."""
     visited_ids: set[int] = set()
-    while values:
-        value = values.pop()
-        if issubclass(type(value), str | bytes | PurePath):
-            if any(map(os.fsdecode(value).__contains__, texts)):
-                return True
-        elif id(value) not in visited_ids:
-            visited_ids.add(id(value))
-            values += filterfalse(gc.is_tracked, gc.get_referents(value))
+    while new_values := {key: value for value in values if (key := id(value)) not in visited_ids}:
+        visited_ids.update(new_values)
+        text_types = {kind for kind in set(map(type, values)) if issubclass(kind, str | bytes | PurePath)}
+        joined = "\0".join(os.fsdecode(value) for value in new_values.values() if type(value) in text_types)
+        if any(map(joined.__contains__, texts)):
+            return True
+        values = list(filterfalse(gc.is_tracked, gc.get_referents(*new_values.values())))
     return False
 
 
