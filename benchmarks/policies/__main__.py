@@ -30,7 +30,8 @@ def measure_case(arguments: argparse.Namespace, case: tuple[Path, str, int]) -> 
     with contextlib.ExitStack() as patches:
         for target, value in ABLATIONS[ablation].items():
             patches.enter_context(mock.patch(target, value))
-        return build_model(path, Options(seed, arguments.time_scale, arguments.depth_factor)).run_campaign()
+        options = Options(seed, arguments.time_scale, arguments.depth_factor, arguments.steps)
+        return build_model(path, options).run_campaign()
 
 
 def format_runs(runs: list[dict[str, float]]) -> str:
@@ -52,6 +53,7 @@ def main() -> None:
     parser.add_argument("--ablations", nargs="*", choices=ABLATIONS, default=["none"], help="all, if empty")
     parser.add_argument("--seeds", type=int, default=4)
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--steps", type=int, default=1000, help="of virtual time, in the ideal makespan")
     parser.add_argument("--time-scale", type=float, default=1.0, help="multiplies durations and output sizes")
     parser.add_argument(
         "--depth-factor",

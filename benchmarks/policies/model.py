@@ -1,13 +1,14 @@
 """Runs a synthetic scenario in virtual time. Decisions are real; slots, links and latencies are modelled.
 
-Of the faults, only `isolate_site`, `destroy_site` and `limit_link` have an effect. CPU time, disks, detours,
-repairs, planning and publication cost nothing.
+Of the faults, only `isolate_site`, `kill_site`, `destroy_site` and `limit_link` have an effect. CPU time,
+disks, detours, repairs, planning and publication cost nothing. No job gets a speculative copy or is adopted.
 """
 
 import heapq
 import itertools
 import statistics
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
@@ -18,19 +19,20 @@ from benchmarks.policies.links import Link
 from benchmarks.policies.site import Site
 from skyledger.cli.plan import resolve_output_sizes
 from skyledger.config.scenario import Action, Fault, Scenario
+from skyledger.formats.rows_header import get_output_kinds
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.plan.partition import assign_blocks
 from skyledger.plan.plan import Plan
 from skyledger.plan.regions import compute_depth
 from skyledger.plan.workload import estimate_manifest_bytes
-from skyledger.protocol.files import describe_document
+from skyledger.protocol.files import FileKind, describe_document
 from skyledger.protocol.ledger import Command, CreateCampaign, Proposal
 from skyledger.protocol.records import CampaignSpec, MoveReason
 from skyledger.protocol.storage import Purpose
+from skyledger.specs.stages import Dimension
 from skyledger.testbed.report import compute_ideal_seconds
 
-STEPS_PER_IDEAL_MAKESPAN = 1000
-MAX_STEPS = 20 * STEPS_PER_IDEAL_MAKESPAN
+MAX_MAKESPAN_RATIO = 20  # To the ideal one.
 
 
 @dataclass(frozen=True)
@@ -38,6 +40,7 @@ class Options:
     seed: int = 0
     time_scale: float = 1.0
     depth_factor: float = 0.0
+    step_count: int = 1000  # In the ideal makespan.
 
 
 class Model:
@@ -49,13 +52,22 @@ class Model:
         self._depths = [compute_depth(graph, shard) for shard in range(graph.shard_count)]
         self._median_depth = statistics.median(self._depths)
         sizes = resolve_output_sizes(config, plan.graph)
-        self.input_bytes = int(options.time_scale * sum(map(sizes["image"].get, plan.pipeline.patch.inputs)))
-        self._published_bytes = int(options.time_scale * sizes["patch"]["catalog"])
-        patch_job_count = sum(map(self._scale_patch_jobs, range(graph.shard_count), graph.job_counts))
-        self.ideal_s = options.time_scale * compute_ideal_seconds(
-            scenario, {"image": graph.image_job_count, "patch": patch_job_count}
-        )
-        self.now, self.step_s = 0.0, self.ideal_s / STEPS_PER_IDEAL_MAKESPAN
+        self._job_bytes = {  # By stage and pack kind.
+            stage.name: _sum_by_kind(
+                get_output_kinds(plan.pipeline, stage), sizes[stage.name], options.time_scale
+            )
+            for stage in graph.stages
+        }
+        self.input_bytes = {name: item[FileKind.INPUT] for name, item in self._job_bytes.items()}
+        job_counts = {
+            name: sum(self._scale_patch_jobs(block, graph.job_counts[block]) for block in blocks)
+            for name, blocks in graph.stage_blocks.items()
+        }
+        self.ideal_s = options.time_scale * compute_ideal_seconds(scenario, job_counts)
+        self.now, self.step_s = 0.0, self.ideal_s / options.step_count
+        self.stage_starts: dict[str, tuple[float, str]] = {}  # The time and site of each one's first job.
+        # The time for which all slots could have idled instead, by what the campaign waited for.
+        self.idle_s = Counter[str]()
         self.round_trip_s = testbed.round_trip_ms / 1000
         self.sequences = itertools.count(1)
         self.store_counts = dict.fromkeys(scenario.sites, testbed.store_nodes)
@@ -76,8 +88,8 @@ class Model:
         """Return the efficiency, and other metrics in percent of all jobs or of all images' bytes."""
         job_count, faults, peak_count = sum(self._plan.graph.job_counts), list(self._scenario.faults), 0
         while not self.campaign.is_complete:
-            if self.now > MAX_STEPS * self.step_s:
-                raise TimeoutError(f"the campaign is incomplete after {MAX_STEPS=}")
+            if self.now > MAX_MAKESPAN_RATIO * self.ideal_s:
+                raise TimeoutError(f"the campaign is incomplete after {self.now:.0f} s")
             self._run_step()
             unaccepted_count = self.count_unaccepted_jobs()
             peak_count = max(peak_count, unaccepted_count)
@@ -86,8 +98,13 @@ class Model:
                 filter(partial(self._is_due, (accepted_count + unaccepted_count) / job_count), faults)
             ):
                 faults.remove(fault)
-                self._set_fault(fault, is_active=True)
-        percent_bytes = self._plan.graph.image_job_count * self.input_bytes / 100
+                site = self.stage_starts[fault.at_stage][1] if fault.site == "owner" else fault.site
+                self._set_fault(replace(fault, site=site), is_active=True)
+        graph = self._plan.graph
+        detector_stages = [stage.name for stage in graph.stages if stage.dimension is Dimension.DETECTOR]
+        percent_bytes = (
+            sum(graph.stage_job_counts[name] * self.input_bytes[name] for name in detector_stages) / 100
+        )
         traffic = [link.byte_counts for link in self.links.values()]
         lost_count = sum(site.campaign.state.refused_job_count for site in self.sites.values())
         return {
@@ -97,7 +114,25 @@ class Model:
             "rebalanced": 100 * self.campaign.moved_job_counts[MoveReason.REBALANCE] / job_count,
             "inputs": sum(counts[Purpose.INPUT] for counts in traffic) / percent_bytes,
             "checkpoints": sum(counts[Purpose.CHECKPOINT] for counts in traffic) / percent_bytes,
-        }
+        } | (self._describe_idleness() if graph.phase_count > 1 else {})
+
+    def _describe_idleness(self) -> dict[str, float]:
+        causes = "down", *self._plan.graph.stage_blocks, "acceptance"
+        return {"makespan_s": self.now} | {f"idle_s.{cause}": self.idle_s[cause] for cause in causes}
+
+    def _count_idle_slots(self) -> None:
+        """An idle slot waits for the first stage that has a job which is not done."""
+        graph, campaign = self._plan.graph, self.campaign
+        remaining = Counter({name: campaign.count_unaccepted_jobs(name) for name in graph.stage_blocks})
+        for site in self.sites.values():
+            for block, count in campaign.iterate_done_blocks(site.report):
+                remaining[graph.get_stage_name(block)] -= count
+        cause = next(iter(+remaining), "acceptance")
+        for site in self.sites.values():
+            slot_count = site.slots.leases.idle_slot_count if site.is_connected else site.slots.slot_count
+            self.idle_s[cause if site.is_connected else "down"] += (
+                self.step_s * slot_count / self._scenario.slot_count
+            )
 
     def count_unaccepted_jobs(self) -> int:
         reports = (site.report for site in self.sites.values())
@@ -111,24 +146,27 @@ class Model:
 
     def draw_durations(self, block: int, job_count: int) -> np.ndarray:
         synthetic = self._scenario.campaign.pipeline.synthetic
-        median_s = synthetic.image_seconds
-        if self._plan.graph.is_shard(block):
-            median_s = self._scale_patch_jobs(block, synthetic.patch_seconds)
-        return (
-            self._options.time_scale
-            * median_s
-            * self._random.lognormal(0, synthetic.duration_sigma, job_count)
-        )
+        name, sigma = self._plan.graph.get_stage_name(block), synthetic.duration_sigma
+        if stage := synthetic.stages.get(name):
+            median_s, sigma = stage.seconds, sigma if stage.duration_sigma is None else stage.duration_sigma
+        else:
+            median_s = synthetic.patch_seconds if name == "patch" else synthetic.image_seconds
+        self.stage_starts.setdefault(name, (self.now, self.campaign.records[block].owner))
+        median_s = self._options.time_scale * self._scale_patch_jobs(block, median_s)
+        return median_s * self._random.lognormal(0, sigma, job_count)
 
     def compute_block_bytes(self, block: int) -> tuple[int, int, int]:
         """Return the sizes of the manifest, the INPUT packs and the published outputs."""
         job_count, pipeline = self._plan.graph.job_counts[block], self._plan.pipeline
-        is_patch = self._plan.graph.is_shard(block)
-        pack_bytes = (0, job_count * self._published_bytes) if is_patch else (job_count * self.input_bytes, 0)
+        sizes = self._job_bytes[self._plan.graph.get_stage_name(block)]
+        pack_bytes = job_count * sizes[FileKind.INPUT], job_count * sizes[FileKind.PUBLISHED]
         return estimate_manifest_bytes(self._plan.graph, pipeline, block), *pack_bytes
 
-    def _scale_patch_jobs(self, shard: int, value: float) -> float:
-        return value * (self._options.depth_factor * self._depths[shard] / self._median_depth or 1.0)
+    def _scale_patch_jobs(self, block: int, value: float) -> float:
+        if not self._plan.graph.get_dimension(block).has_patch:
+            return value
+        depth = self._depths[self._plan.graph.get_offset(block)]
+        return value * (self._options.depth_factor * depth / self._median_depth or 1.0)
 
     def _run_step(self) -> None:
         end_time = self.now + self.step_s
@@ -147,8 +185,12 @@ class Model:
                 site.run_jobs()
             if site.is_connected:
                 site.run_services()
+        if self._plan.graph.phase_count > 1:
+            self._count_idle_slots()
 
     def _is_due(self, progress: float, fault: Fault) -> bool:
+        if fault.at_stage in self.stage_starts:
+            return self.now >= self.stage_starts[fault.at_stage][0] + self._options.time_scale * fault.delay_s
         if fault.at_s is not None:
             return self.now >= self._options.time_scale * fault.at_s
         return fault.at_progress is not None and progress >= fault.at_progress
@@ -160,10 +202,22 @@ class Model:
         if fault.action == Action.LIMIT_LINK:
             for pair in itertools.permutations((fault.site, fault.peer)):
                 self.links[pair].mbit_s = fault.mbit_s if is_active else self._scenario.testbed.link_mbit_s
-        elif fault.action in (Action.ISOLATE_SITE, Action.DESTROY_SITE):
+        elif fault.action in (Action.ISOLATE_SITE, Action.KILL_SITE, Action.DESTROY_SITE):
             site = self.sites[fault.site]
-            site.is_connected, site.is_running = not is_active, fault.action == Action.ISOLATE_SITE
+            site.is_connected, site.is_running = (
+                not is_active,
+                not is_active or fault.action == Action.ISOLATE_SITE,
+            )
             if is_active:
                 self.silent_since[fault.site] = self.now
             else:
                 del self.silent_since[fault.site]
+
+
+def _sum_by_kind(
+    kinds: Mapping[str, FileKind], sizes: Mapping[str, float], scale: float
+) -> dict[FileKind, int]:
+    return {
+        kind: int(scale * sum(sizes.get(name, 0) for name in kinds if kinds[name] == kind))
+        for kind in FileKind
+    }

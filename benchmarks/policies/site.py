@@ -5,6 +5,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
+from pyroaring import BitMap
+
 from benchmarks.policies.links import Download
 from benchmarks.policies.slots import Slots
 from skyledger.protocol.files import FileKind, FileRef, Seal, hash_manifests
@@ -44,6 +46,7 @@ class Site:
         self._planner = CheckpointPlanner(self.campaign, model.store_counts)
         self._reassignment = reassignment.ReassignmentMachine(self._machine)
         self.downloads: dict[tuple[int, int, bool], Download] = {}  # By block, epoch and `is_input`.
+        self._inputs_sequence, self._missing_inputs = -1, BitMap()
         self._proposals: set[type] = set()
 
     def run_jobs(self) -> None:
@@ -121,13 +124,23 @@ class Site:
 
     def _fetch_missing_inputs(self) -> None:
         campaign = self.campaign
-        shards = filter(campaign.is_assigned, campaign.ledger.list_shards(self.name))
-        for block in {block for shard in shards for block in campaign.graph.inputs[shard]}:
-            record = campaign.ledger.records[block]
-            if record.seal and not campaign.holds_accepted_block(record, with_inputs=True):
-                download = self.downloads.get((block, record.epoch, True))
+        graph, sequence = campaign.graph, campaign.ledger.ownership_sequence
+        if self._inputs_sequence != sequence:
+            self._inputs_sequence, blocks = sequence, campaign.ledger.unaccepted_blocks[self.name]
+            self._missing_inputs = BitMap(source for block in blocks for source in graph.all_inputs[block])
+        for block in self._missing_inputs & campaign.ledger.accepted_blocks:
+            record, with_inputs = (
+                campaign.ledger.records[block],
+                any(map(campaign.is_assigned, graph.readers[block])),
+            )
+            if campaign.holds_accepted_block(
+                record, with_inputs=with_inputs
+            ) or not campaign.has_assigned_reader(block):
+                self._missing_inputs.remove(block)
+            else:
+                download = self.downloads.get((block, record.epoch, with_inputs))
                 if not (download and download.link and Purpose.INPUT in download.priorities):
-                    self.fetch_block(Offer(record.seal, True), lambda: None)
+                    self.fetch_block(Offer(record.seal, with_inputs), lambda: None)
 
     def _end_handoff(self, handoff: Handoff) -> None:
         receiver, offer = self._model.sites[handoff.site], handoff.offer
