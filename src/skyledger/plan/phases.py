@@ -7,6 +7,7 @@ from functools import cached_property
 from pyroaring import BitMap
 
 from skyledger.plan.graph import BlockGraph
+from skyledger.specs.stages import Dimension
 
 # The patch and patch-band blocks of one shard and phase, in the order of their stages. Only local edges
 # join them, so they move together and are accepted together.
@@ -31,6 +32,11 @@ class Phase:
                 self.image_blocks = blocks
             else:
                 self.single_blocks.update(blocks)
+
+    @property
+    def is_large(self) -> bool:
+        """Whether it has more than exposure and survey stages."""
+        return bool(self.group_ranges) or any(stage.dimension is Dimension.DETECTOR for stage in self.stages)
 
     @cached_property
     def groups(self) -> list[BlockGroup]:

@@ -34,8 +34,10 @@ def list_reached_phases(campaign: SiteCampaign, report: SiteReport) -> list[Phas
     phases = [phase for phase in ledger.phases if unfinished.intersect(phase.blocks)]
     if len(phases) < 2 or not report.capacity.can_work:
         return phases
+    # Exposure and survey jobs leave most slots idle, which is the time to balance the phase after them.
+    next_phase = next((phase for phase in phases if phase.is_large), phases[-1])
     started = BitMap(campaign.progress.keys())
-    return [phase for phase in phases if phase is phases[0] or started.intersect(phase.blocks)]
+    return [phase for phase in phases if phase.index <= next_phase.index or started.intersect(phase.blocks)]
 
 
 class Rebalancer:
