@@ -262,3 +262,10 @@ def test_estimate_covers_the_timed_phases_until_all_stages_are_timed():
     # With a slot for every job, the longest chain decides.
     capacities = dict.fromkeys(SITES, build_capacity(10**6, job_seconds=dict.fromkeys(status.stages, 10.0)))
     assert FinishEstimator().update_estimate(status, capacities, 0) == 65
+
+
+def test_site_of_the_fit_balances_the_phase_after_it():
+    ledger = build_ledger()
+    accept_stages(ledger, "calibrate", "summarize")
+    report = build_reports(northmoor=build_capacity())[NORTHMOOR]
+    assert [phase.index for phase in list_reached_phases(SiteHarness(ledger).campaign, report)] == [2, 3]

@@ -96,9 +96,8 @@ class Adopter:
         failed_s = get_time() - self._failure_times[key][0] if key in self._failure_times else 0.0
         skips_unreachable = failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s)
         try:
-            if campaign.has_reusable_stage(
-                block
-            ):  # Reuse copies nothing, and lets the readers be reused too.
+            # Reuse comes first: it copies nothing, and lets the readers be reused too.
+            if campaign.has_reusable_stage(block):
                 await self._commit_outcomes(campaign, block, epoch, [], skips_unreachable)
                 campaign.adopted_epochs[block] = epoch
                 self.match_due.emit([block])
