@@ -33,13 +33,15 @@ def count_first_jobs(cluster: SimulatedCluster) -> int:
 
 def test_packs_are_copied_only_after_the_barrier_and_in_bounded_batches(monkeypatch) -> None:
     async def check_progress(cluster: SimulatedCluster) -> None:
-        await wait_for_stage_start(cluster, "fit")
+        await cluster.wait_for_stage("fit")  # It now waits for its approval.
         await asyncio.sleep(2)
         assert (await cluster.operators[LYRA].get_status()).stages["pixels"].done_job_count == 0
 
     monkeypatch.setattr("skyledger.reuse.adoption.MAX_BATCH_JOBS", 2)
     monkeypatch.setattr("skyledger.reuse.adoption.MAX_REPLY_BATCHES", 1)
-    cluster = run_graph(REPEATS, 3, check_progress, pipeline=SLOW_FIT, policy=NO_INTERMEDIATES)
+    cluster = run_graph(
+        REPEATS.replace_stage("fit", needs_approval=True), 3, check_progress, policy=NO_INTERMEDIATES
+    )
     assert cluster.pipeline.count_starts("pixels") == 0
 
 
