@@ -210,7 +210,7 @@ def test_full_disk_uses_no_attempt(install_function, caplog, body, keys):
 @pytest.mark.slow
 def test_job_that_ignores_a_failed_copy_does_not_count(install_function, caplog):
     body = """
-        job.inputs[0]._copies._directory = "absent/inputs"
+        job.inputs.copies._directory = "absent/inputs"
         try: job.inputs[0].get_path("image")
         except OSError: pass"""
     run_jobs(site := install_function(body, stage="patch"), 1, PATCH_BLOCK)
