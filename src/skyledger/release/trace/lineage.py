@@ -56,42 +56,41 @@ class LineageFinder:
     ) -> dict[str, StageLineage]:
         """`neighbors` has the stages from which each one is reached, which precede it there."""
         stages, lineages = {stage.name: stage for stage in self._stages}, dict[str, StageLineage]()
-        first_name, first_keys = next(iter(starts.items()))
-        origin = StageLineage(first_keys if stages[first_name].dimension.key_columns else None)
+        origin, direct_names = stages[next(iter(starts))], set[str]()  # Those reached without a survey job.
         for name, earlier_stages in neighbors.items():
-            stage, parts = stages[name], [StageLineage(starts[name])] if name in starts else []
-            for other in earlier_stages:
-                if (lineage := lineages.get(other.name)) is None:
-                    continue
-                if other.dimension is Dimension.SURVEY:
-                    part = self._follow_edge(origin, stages[first_name], stage)
-                    parts.append(StageLineage(part.keys, other.name, part.is_truncated))
-                else:
-                    parts.append(self._follow_edge(lineage, other, stage))
+            stage, earlier_stages = stages[name], [item for item in earlier_stages if item.name in lineages]
+            if not earlier_stages and name not in starts:
+                continue
+            if stage.dimension is Dimension.SURVEY:
+                lineages[name] = StageLineage(JobKeys(1))
+                continue
+            parts = [StageLineage(starts[name])] if name in starts else []
+            parts += [
+                self._follow_edge(lineages[item.name], item, stage)
+                for item in earlier_stages
+                if item.name in direct_names
+            ]
             if parts:
-                lineages[name] = _merge_lineages(parts)
+                direct_names.add(name)
+            elif origin.dimension is not Dimension.SURVEY:
+                parts = [self._follow_edge(lineages[origin.name], origin, stage)]
+            survey_stages = (
+                item.name if item.dimension is Dimension.SURVEY else lineages[item.name].survey_stage
+                for item in earlier_stages
+            )
+            lineages[name] = StageLineage(
+                sort_keys(concatenate_keys([part.keys for part in parts if part.keys is not None]))
+                if parts
+                else None,
+                next(filter(None, survey_stages), None),
+                any(part.is_truncated for part in parts),
+            )
         return lineages
 
     def _follow_edge(self, lineage: StageLineage, stage: Stage, target: Stage) -> StageLineage:
-        if target.dimension is Dimension.SURVEY:
-            return StageLineage(JobKeys(1))
         keys, is_truncated = lineage.keys, lineage.is_truncated
-        if keys is None:
-            return lineage
+        assert keys is not None
         needs_geometry = stage.dimension.has_patch != target.dimension.has_patch
         if needs_geometry and len(keys) > (max_count := MAX_FOLLOWED_JOBS[stage.dimension]):
             keys, is_truncated = keys.select_rows(np.arange(max_count)), True
-        return StageLineage(
-            self.relations.pair_jobs(keys, target.dimension)[1], lineage.survey_stage, is_truncated
-        )
-
-
-def _merge_lineages(parts: list[StageLineage]) -> StageLineage:
-    """Prefer the jobs that are connected without a survey job, since a trace lists only a few."""
-    survey_stage = next(filter(None, (part.survey_stage for part in parts)), None)
-    parts = [part for part in parts if not part.survey_stage] or parts
-    if not (keys := [part.keys for part in parts if part.keys is not None]):
-        return StageLineage(None, survey_stage)
-    return StageLineage(
-        sort_keys(concatenate_keys(keys)), survey_stage, any(part.is_truncated for part in parts)
-    )
+        return StageLineage(self.relations.pair_jobs(keys, target.dimension)[1], is_truncated=is_truncated)
