@@ -19,11 +19,15 @@ from skyledger.protocol.release import CandidateSelection, trim_records
 from skyledger.release import building
 from skyledger.release.environments import scan_uses
 from skyledger.release.export import export_release
+from skyledger.release.trace.directory import open_tracer
+from skyledger.release.trace.source import Page
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.system.errors import ReleaseRefusedError
+from tests.plan.stage_plans import SMALL_SURVEY, build_stage_plan
 from tests.release import stage_pipeline
 from tests.release.servers import serve_release
+from tests.release.stage_campaigns import STAGES, StageCampaign, run_stages
 from tests.release.test_verify import assert_tampering_detected, find_largest_file
 
 STAGE_NAMES = [
@@ -99,6 +103,12 @@ def test_dependent_rows_follow_their_objects(stage_release):
     objects = {row["object_id"]: row for row in read_rows(stage_release, "catalog")}
     for row in read_rows(stage_release, "shapes"):
         assert objects[row["object_id"]]["label"] == row["label"]
+    labels = {
+        (row["patch"], row["catalog_row"]): row["label"]
+        for row in read_rows(stage_release, "catalog_unlocated")
+    }
+    shapes = [row for row in read_rows(stage_release, "shapes_unlocated") if row["catalog_row"] is not None]
+    assert {(row["patch"], row["catalog_row"]): row["label"] for row in shapes} == labels != {}
     rows = read_rows(stage_release, "forced_source")
     for row in rows:
         source = row if row["object_id"] is None else objects[row["object_id"]]
@@ -276,3 +286,19 @@ def test_search_ignores_an_exclusion_in_a_stage_that_only_the_fit_reads(stage_ca
     with serve_release(stage_release) as url:
         page = requests.get(f"{url}/search", {"ra": image.ra[0], "dec": image.dec[0], "radius": 900}).text
     assert "objects" in page and "clouds" not in page
+
+
+def test_sources_outside_the_cone_are_counted(tmp_path, monkeypatch):
+    monkeypatch.setattr(stage_pipeline, "returned_labels", {})
+    survey = SMALL_SURVEY.replace("sky = {", "sky = { cone = { ra = 10.1, dec = -20.3, radius_deg = 0.05 },")
+    directory = StageCampaign(run_stages(plan := build_stage_plan(STAGES, survey))).publish_and_export(
+        tmp_path / "dr1"
+    )
+    account = verify_release(directory).summary.row_accounts["sources"]
+    assert account.dropped_count == account.outside_survey_count > 0
+    assert account.row_count + account.unlocated_count + account.dropped_count == len(
+        stage_pipeline.returned_labels["sources"]
+    )
+    for exposure_id in plan.exposures.ids.tolist():
+        trace = asyncio.run(open_tracer(directory).trace_exposure(exposure_id, None, Page()))
+        assert {job.state for job in trace.list_jobs()} == {"accepted"}

@@ -123,6 +123,15 @@ def split_unlocated_rows(table: pa.Table) -> tuple[pa.Table, pa.Table]:
     return filter_rows(table, is_located), filter_rows(table, ~is_located)
 
 
+def split_unlocated_objects(catalog: pa.Table) -> tuple[pa.Table, pa.Table]:
+    """Like `split_unlocated_rows`. The others gain their index, by which dependent rows name them."""
+    located, unlocated = split_unlocated_rows(catalog)
+    if unlocated.num_rows and REFERENCE_COLUMN not in catalog.schema.names:
+        indexes = convert_to_arrow(np.flatnonzero(~find_located_rows(catalog)))
+        unlocated = unlocated.add_column(0, REFERENCE_COLUMN, indexes)
+    return located, unlocated
+
+
 def _encode_dependent_table(
     table: pa.Table, objects: Objects, patch: int, order: int, allows_unmatched: bool
 ) -> TableLeaves:
@@ -131,12 +140,12 @@ def _encode_dependent_table(
     references = _read_references(table[objects.reference_column], objects, allows_unmatched)
     # A null reference is -1, which selects the appended items.
     ids, cells = np.append(objects.ids, _UNMATCHED)[references], np.append(objects.cells, 0)[references]
-    table, positions = convert_durations(table.drop_columns(objects.reference_column)), objects.positions
+    table, positions = convert_durations(table), objects.positions
     names, is_unmatched = set(table.schema.names), ids == _UNMATCHED
     is_unlocated = is_unmatched
     if is_unmatched.any() and {"ra", "dec"} <= names:
         is_unlocated = is_unmatched & ~find_located_rows(table)
-    unlocated_rows = filter_rows(table, is_unlocated)
+    unlocated_rows, table = filter_rows(table, is_unlocated), table.drop_columns(objects.reference_column)
     is_kept, is_own = ids >= 0, is_unmatched & ~is_unlocated
     if is_own.any():
         own_positions, cells[is_own] = compute_row_cells(filter_rows(table.select(["ra", "dec"]), is_own))

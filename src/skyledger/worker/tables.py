@@ -26,6 +26,7 @@ from skyledger.formats.table_leaves import (
     encode_table_leaves,
     index_leaf_objects,
     index_returned_objects,
+    split_unlocated_objects,
     split_unlocated_rows,
 )
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
@@ -91,7 +92,7 @@ class TableEncoder:
             return self._encode_flat_table(table), table[:0]
         allows_unlocated = self._allows_unlocated(name)
         if name == CATALOG_OUTPUT:
-            table, unlocated_rows = split_unlocated_rows(table) if allows_unlocated else (table, table[:0])
+            table, unlocated_rows = split_unlocated_objects(table) if allows_unlocated else (table, table[:0])
             leaf = encode_leaf(table, patch, order)
         else:
             leaf, table, unlocated_rows = encode_table_leaves(
