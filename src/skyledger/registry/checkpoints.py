@@ -26,6 +26,7 @@ from skyledger.registry.frontier import (
     select_target,
 )
 from skyledger.registry.outbound import IDLE_TIMEOUT_S, MIN_OVERDUE_AGE_S, WINDOW_S, Handoff, OutboundLink
+from skyledger.specs.stages import compute_heights
 
 FAILURE_BACKOFF_S = 1.0
 CONGESTION_TIMEOUT_S = 2 * WINDOW_S  # Long enough for the next handoff to prove slow too.
@@ -47,6 +48,7 @@ class _HandoffFailure:
 class CheckpointPlanner:
     def __init__(self, campaign: SiteCampaign, store_counts: Mapping[str, int]) -> None:
         self.campaign = campaign
+        self._heights = compute_heights(campaign.graph.stages)
         self.low_space_sites: set[str] = set()
         self._fenced_sites: frozenset[str] = frozenset()
         self._links = {site: OutboundLink(store_count) for site, store_count in store_counts.items()}
@@ -282,7 +284,9 @@ class CheckpointPlanner:
         if is_border and self._border_bytes < NEGLIGIBLE_BORDER_RATIO * self._required_bytes:
             return [(Offer(seal, True), list(sites))]  # No shard then waits for a neighbour's transfer.
         offers: list[tuple[Offer, list[str]]] = []
-        if all(reader in self._seals for reader in ledger.list_unaccepted_readers(block)):
+        # The blocks below a chain of stages wait long, and would all leave at the end of their phase.
+        is_early = self._heights[ledger.graph.get_stage_name(block)] > 1
+        if is_early or all(reader in self._seals for reader in ledger.list_unaccepted_readers(block)):
             # A site that reads the block across a barrier needs these files too, and would fetch them later.
             owners = {ledger.records[reader].owner for reader in ledger.graph.barrier_readers[block]}
             offers.append((Offer(seal, False), list(filter(owners.__contains__, sites))))

@@ -61,6 +61,15 @@ SHORTHAND_STAGES = (
 )
 
 
+def compute_heights(stages: Sequence[Stage]) -> dict[str, int]:
+    """Return the length of the longest chain of each stage's readers in its own phase."""
+    heights: dict[str, int] = {}
+    for stage in reversed(stages):
+        readers = (item for item in stages if stage.name in item.sources and item.phase == stage.phase)
+        heights[stage.name] = max((1 + heights[item.name] for item in readers), default=0)
+    return heights
+
+
 def check_stage_table(stages: Sequence[Stage]) -> None:
     """Raise `ValueError` unless `stages` obeys R23. `config.stage_graph` explains a user's mistakes."""
     earlier: dict[str, Stage] = {}

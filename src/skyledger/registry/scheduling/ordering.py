@@ -7,7 +7,7 @@ import numpy as np
 
 from skyledger.plan.regions import order_for_sweep, sample_region
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.specs.stages import Dimension, Stage
+from skyledger.specs.stages import Dimension, compute_heights
 
 # These jobs are few, and a barrier waits for them, so they start as soon as their inputs allow.
 URGENT_DIMENSIONS = (Dimension.EXPOSURE, Dimension.SURVEY)
@@ -17,15 +17,6 @@ MAX_GREEDY_SHARDS = 512
 DISTANCE_PENALTY = 0.5  # For the shard at which the sweep should end.
 IMPORT_PENALTY = 0.5  # For lacking another site's block. It falls to 0 over the first half of the sweep.
 ISOLATION_PENALTY = 2.0  # For not adjoining an earlier shard.
-
-
-def compute_heights(stages: Sequence[Stage]) -> dict[str, int]:
-    """Return the length of the longest chain of each stage's readers in its own phase."""
-    heights: dict[str, int] = {}
-    for stage in reversed(stages):
-        readers = (item for item in stages if stage.name in item.sources and item.phase == stage.phase)
-        heights[stage.name] = max((1 + heights[item.name] for item in readers), default=0)
-    return heights
 
 
 def order_blocks(

@@ -14,10 +14,10 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.leases import LeaseTable
-from skyledger.registry.scheduling.ordering import URGENT_DIMENSIONS, compute_heights, order_blocks
+from skyledger.registry.scheduling.ordering import URGENT_DIMENSIONS, order_blocks
 from skyledger.registry.scheduling.space import SpaceBudget
 from skyledger.registry.scheduling.throughput import ThroughputMeter
-from skyledger.specs.stages import Dimension
+from skyledger.specs.stages import Dimension, compute_heights
 
 BLOCKS_PER_REBUILD_STEP = 4096
 # When workers outrun the registry, more leased jobs would only wait in the leader's memory, as rows.
