@@ -119,13 +119,14 @@ def test_stages_of_a_shard_follow_each_other():
         assert list_leased_stages(site.poll_work("a", 1000)) == [reader]
 
 
-@pytest.mark.parametrize(("slot_count", "expected"), [(1, "coadd"), (1000, "reprocess")])
+@pytest.mark.parametrize(("slot_count", "expected"), [(1, "coadd"), (4, "reprocess")])
 def test_longest_chain_goes_first_only_near_the_end_of_a_phase(slot_count, expected):
     site = build_site()
     accept_stages(site, "calibrate", "summarize", "fit")
     ranks = site.scheduler.queue.ranks
     for block in GRAPH.inputs[min(BLOCKS["coadd"], key=ranks.__getitem__)]:
         site.seal_block(block)
+    site.observe_duration(BLOCKS["reprocess"][0], 4.0)
     site.poll_work("a", slot_count)
     site.scheduler.handle_tick(0.0, can_checkpoint=True)
     assert list_leased_stages(site.poll_work("a", slot_count))[0] == expected

@@ -53,6 +53,9 @@ class DurationModel:
         self._stages = {stage.name: _StageDurations() for stage in graph.stages}
         self._block_totals: dict[int, tuple[float, int]] = {}  # Only of blocks with local inputs.
 
+    def get_stage_estimate(self, stage_name: str) -> Estimate | None:
+        return self._stages[stage_name].estimate
+
     def get_mean_seconds(self, stage_name: str) -> float:
         """Return 0 until a job of the stage has finished."""
         estimate = self._stages[stage_name].estimate

@@ -15,16 +15,16 @@ from skyledger.registry.failure_queries import Exclusions
 from skyledger.registry.scheduling.demands import JobDemands
 from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.registry.scheduling.ordering import URGENT_DIMENSIONS, order_blocks
+from skyledger.registry.scheduling.phase_endings import PhaseEndings
 from skyledger.registry.scheduling.space import SpaceBudget
 from skyledger.registry.scheduling.throughput import ThroughputMeter
-from skyledger.specs.stages import Dimension, compute_heights
+from skyledger.specs.stages import Dimension
 
 BLOCKS_PER_REBUILD_STEP = 4096
 # When workers outrun the registry, more leased jobs would only wait in the leader's memory, as rows.
 MAX_SURPLUS_S = 8.0  # Above the lifetime of a lease that does not wait, so that the rate can grow.
 MIN_SURPLUS_JOBS = 2_000_000
 JOBS_PER_SLOT = 3  # One is queued, one is running and one is being reported.
-JOBS_PER_CHAIN_LEVEL = 4  # For each slot. A block's slowest job takes about this many times the mean.
 
 DemandFilter = Callable[[Resources], bool]
 
@@ -70,9 +70,7 @@ class RunQueue:
         self._unopened_offsets: list[int] = []  # By rank: the jobs of earlier, initially unopened blocks.
         self._excludable: dict[int, None] = {}  # Blocks that may have an exclusion to record.
         self._policy_exclusions: Exclusions = {}
-        self._heights = compute_heights(self._graph.stages)
-        self._ending_phases: set[int] = set()
-        self._has_lacked_space = False
+        self._endings = PhaseEndings(throughput.durations)
         self.start_rebuild()
 
     @property
@@ -99,29 +97,10 @@ class RunQueue:
             self._is_throttled = campaign.find_sealed_schema() is None
 
     def update_ending_phases(self) -> None:
-        """Postpone a phase's last stages once they can only just fill the slots during one shard's chain.
-
-        Shard by shard, the last shard's chain would run on an idle site (journal/stage-scheduling.md).
-        """
-        self._has_lacked_space |= self.space.is_low
-        if self._has_lacked_space:  # Only a finished shard frees space.
-            if self._ending_phases:
-                self._ending_phases = set()
-                self.start_rebuild()
-            return
-        totals = self._campaign.ledger.totals.get(self._campaign.site)
-        for first in self._graph.stages:
-            height = self._heights[first.name]
-            if totals is None or height < 2 or first.phase in self._ending_phases:
-                continue
-            job_count = sum(
-                totals.count_unaccepted_jobs(stage.name)
-                for stage in self._graph.stages
-                if stage.phase == first.phase and self._heights[stage.name] < height
-            )
-            if 0 < job_count <= JOBS_PER_CHAIN_LEVEL * height * self._leases.slot_count:
-                self._ending_phases.add(first.phase)
-                self.start_rebuild()
+        if not self.is_rebuilding and self._endings.update_phases(
+            self.job_counts, self._leases.slot_count, is_space_low=self.space.is_low
+        ):
+            self.start_rebuild()
 
     def find_shard_awaited_for_space(self) -> int | None:
         """Return the shard that must be accepted before the next block is opened, if space is low.
@@ -330,7 +309,7 @@ class RunQueue:
         return None
 
     def _iterate_rebuild_steps(self) -> Iterator[None]:
-        blocks = yield from order_blocks(self._campaign, self._ending_phases)
+        blocks = yield from order_blocks(self._campaign, self._endings.phases)
         self.ranks = {block: rank for rank, block in enumerate(blocks)}
         self.unleased, self._open, self._unopened, self._excludable = {}, {}, deque(), {}
         self._min_demands, self._reused_counts = {}, {}
