@@ -21,6 +21,7 @@ ABLATIONS: dict[str, dict[str, object]] = {
     },
     "border-cost": {f"{_SCHEDULING}.borders.BorderModel.compute_cost": lambda *_: 0.0},
     "frontier-load": {f"{_SCHEDULING}.borders.FRONTIER_SHARE": 0.0},
+    "phase-ending": {f"{_SCHEDULING}.phase_endings.BLOCK_TO_P90_RATIO": 0.0},
     "greedy-sweep": {f"{_SCHEDULING}.ordering.MAX_GREEDY_SHARDS": 0},
     "import-penalty": {f"{_SCHEDULING}.ordering.IMPORT_PENALTY": 0.0},
     "link-rate": {f"{_SCHEDULING}.link_rate.MIN_BACKLOG_S": math.inf},
