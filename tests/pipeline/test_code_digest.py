@@ -241,3 +241,12 @@ def test_version_of_an_earlier_release_refuses_an_edited_file(directory, name):
     assert f"{name} was rewritten" in own_files.find_contradiction(UNOBSERVED_RECORD)
     with pytest.raises(InputError, match="`skyledger pipeline update` with a new version"):
         verify_code(stored, directory)
+
+
+def test_worker_may_have_its_pipeline_directory_inside_the_package(directory, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(directory)
+    (tmp_path / "update").mkdir()
+    spec = pin_pipeline(PipelineSpec("1", SPEC.image, SPEC.image), tmp_path / "update")
+    own_files, key = OwnFiles(spec, directory / "digest_package/data"), ("content", "{pipeline}/gains.txt")
+    assert own_files.find_contradiction(Record({key: hashlib.sha256(b"# 1").hexdigest()})) is None
+    assert "gains.txt has other contents" in own_files.find_contradiction(Record({key: "0"}))

@@ -103,7 +103,7 @@ class OwnFiles:
         for (aspect, recorded_name), value in record.facts.items():
             if not is_own_name(recorded_name):
                 continue
-            name = normalize_own_name(recorded_name)
+            name = self._find_submitted_name(recorded_name)
             if aspect in ("content", "type") and value == ABSENT:
                 # An importer may miss a package in the directory, and then find the installed one.
                 if (name in self._digests or name in self._entries) and not self._is_shadowed(recorded_name):
@@ -127,6 +127,15 @@ class OwnFiles:
                 yield from self._find_missing_entries(
                     directory, set(expected.split("/")) - {"", *value.split("/")}
                 )
+
+    def _find_submitted_name(self, recorded_name: str) -> str:
+        """A worker's pipeline directory may be inside a package, under whose name `submit` saw its files."""
+        name = normalize_own_name(recorded_name)
+        if name not in self._digests and (path := self._locate_file(name)):
+            for root in filter(path.is_relative_to, self._packages.values()):
+                if (other_name := f"{PIPELINE_LABEL}/{path.relative_to(root.parent)}") in self._digests:
+                    return other_name
+        return name
 
     def _compare_listing(self, directory: str, entries: dict[str, str]) -> Iterator[tuple[str, str]]:
         """A site may keep its own files at the top level. One that a job uses has a fact of its own."""
