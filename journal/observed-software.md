@@ -155,3 +155,9 @@ Each has a test.
 | An unobserved stage's hidden files, and a site's further files | The worker refuses any file that is not submitted, declared or unchecked, except logs and tools' own. Submitting hidden files was rejected, because `.env` holds passwords |
 | A password file among the pipeline's own | `submit` omits a small owner-only file, and a job that reads it is refused until it is unchecked. Omitting it silently would also exempt a helper module with that mode. Under a umask of 077, modes show nothing |
 | A helper that is edited while an open campaign is upgraded | Workers compute the earlier digest again. It needs no parser, because the stored version lists its imports |
+
+## Two false alarms
+
+- **Another process hard-links a file**, as conda does for each new environment. That sets the ctime, like a reverted overwrite. The check now hashes the file again if its link count has changed too.
+  The price: an overwrite is missed if it is reverted, keeps the size and mtime, and coincides with a new link.
+- **Readers of a SQLite database in WAL mode** create and write `-shm` and an empty `-wal`. The first is no fact any more, and the second counts as absent until it has rows.

@@ -7,6 +7,7 @@ import shutil
 import socket
 import sqlite3
 import subprocess
+import sys
 
 import pytest
 
@@ -438,3 +439,67 @@ def test_hard_link_in_place_of_an_equal_file_prevents_reuse_after_samefile(site)
     assert str(find_stale_fact(attempt.record, site.build_context())) == (
         f"{site.root}/b is now the same file as {site.root}/a"
     )
+
+
+def test_hard_link_by_another_process_discards_nothing(site):
+    site.write_files({"a": "1"})
+    attempt = site.run_job(f"cat $ROOT/a; {PAUSE}", lambda _: os.link(site.root / "a", site.root / "b"))
+    assert not attempt.discard_reasons
+
+
+def test_concurrent_reader_of_a_wal_database_is_no_conflict(site):
+    source = IRRELEVANT_CHANGES["database-in-wal-mode"][0]
+    create_wal_database(site.root / "g.db")
+    first = site.run_job(source)
+    (connection := sqlite3.connect(site.root / "g.db")).execute("select * from g").fetchall()
+    second = site.run_job(source)
+    connection.close()
+    assert not second.discard_reasons and not list_conflicts(first.record, second.record)
+
+
+def test_hard_link_does_not_hide_an_overwrite_with_equal_times(site):
+    def overwrite_and_link(_):
+        site.overwrite_with_equal_times("a", "2")
+        os.link(site.root / "a", site.root / "b")
+
+    site.write_files({"a": "1"})
+    assert site.run_job(f"cat $ROOT/a; {PAUSE}", overwrite_and_link).discard_reasons == [f"{site.root}/a"]
+
+
+CONNECTION_SOURCE = "import sqlite3, sys, time; c = sqlite3.connect({!r}, isolation_level=None)\n"
+
+
+def test_rows_in_the_log_of_a_database_are_a_change(site):
+    def execute_statement(statement):
+        print(statement, file=writer.stdin, flush=True)
+        writer.stdout.readline()
+
+    create_wal_database(site.root / "g.db")
+    header = CONNECTION_SOURCE.format(f"{site.root}/g.db")
+    source = (
+        f"py:{header}c.execute('select * from g').fetchall()\n"
+        "if sys.argv[1] == '2':\n Path('paused').touch()\n"
+        " while not Path('resumed').exists(): time.sleep(0.01)\n"
+        "print(c.execute('select * from g').fetchall())"
+    )
+    # This process would release a connection's locks when its tracer closes the file.
+    arguments = [sys.executable, "-uc", f"{header}for line in sys.stdin: print(c.execute(line).fetchall())"]
+    with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as writer:
+        execute_statement("select * from g")
+        first = site.run_job(source)
+        straddling = site.run_job(
+            source, lambda _: execute_statement("insert into g values (2)"), job_number=2
+        )
+        last = site.run_job(source)
+        assert (first.output, straddling.output, last.output) == ("[]\n", "[(2,)]\n", "[(2,)]\n")
+        log_name = f"{site.root}/g.db-wal"
+        assert site.list_stale_names(first) == list_conflicts(first.record, last.record) == [log_name]
+        assert log_name in dict(straddling.record.list_opaque_facts())
+
+
+def test_job_that_writes_a_database_is_opaque_and_discards_nothing(site):
+    create_wal_database(site.root / "g.db")
+    header = CONNECTION_SOURCE.format(f"{site.root}/g.db")
+    for ending in ("c.close()", "os._exit(0)", "c.close()"):
+        attempt = site.run_job(f"py:{header}c.execute('insert into g values (1)'); {ending}")
+        assert (attempt.exit_code, attempt.discard_reasons) == (0, []) and attempt.record.list_opaque_facts()

@@ -113,16 +113,26 @@ class AttemptChecker:
         _, network_devices = _read_devices(time.monotonic() // MOUNT_TABLE_INTERVAL_S)
         for path, file in files.items():
             try:
-                if not file.is_settled:
-                    files[path] = current_file = self._hasher.hash_file(path)
-                    if (current_file.digest, current_file.version) != (file.digest, file.version):
-                        files[path] = file
+                if file.is_settled:
+                    version = get_file_version(_read_status(path, file.device in network_devices))
+                    if version == file.version:
+                        continue
+                    if version[:3] != file.version[:3]:  # More than its ctime has changed.
                         return path
-                elif get_file_version(_read_status(path, file.device in network_devices)) != file.version:
+                if not _is_unchanged(file, current_file := self._hasher.hash_file(path)):
                     return path
+                files[path] = current_file
             except OSError:
                 return path
         return None
+
+
+def _is_unchanged(file: HashedFile, current_file: HashedFile) -> bool:
+    """A new or removed hard link explains another ctime, as when conda builds an environment."""
+    has_other_links = (
+        current_file.link_count != file.link_count and current_file.version[:3] == file.version[:3]
+    )
+    return current_file.digest == file.digest and (current_file.version == file.version or has_other_links)
 
 
 def _read_status(path: str, is_remote: bool) -> os.stat_result:

@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable
 
 from skyledger.software.context import Context
+from skyledger.software.databases import is_empty_log
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher, HashedFile
 from skyledger.software.evaluation import (
     IDENTITY_PREFIX,
@@ -39,6 +40,7 @@ class FactCollector:
         self._linked_paths: set[str] = set()
         self._created_paths: set[str] = set()  # An existing file or link would have stayed as it was.
         self._modified_directories: set[str] = set()
+        self._log_paths: set[str] = set()
         self._roles: dict[str, str] = {}
 
     def get_name(self, path: str) -> str:
@@ -107,6 +109,12 @@ class FactCollector:
                 "bytecode", path, self._hasher.hash_file(readable_path, BYTECODE_HEADER_BYTES).digest
             )
 
+    def add_empty_log(self, path: str) -> None:
+        """`path` is the write-ahead log of a SQLite database."""
+        if self.get_name(path):
+            self._log_paths.add(path)
+            self.add_fact("content", path, ABSENT)
+
     def add_role(self, path: str, role: str) -> None:
         """`role` is `program`, `library` or `module`."""
         if self.get_name(path):
@@ -142,6 +150,7 @@ class FactCollector:
         self._read_files.pop(path, None)
 
     def build_observation(self, ends_job: bool, open_paths: frozenset[str] | None) -> Observation:
+        self._settle_database_logs()
         self._settle_writable_paths()
         self._settle_written_paths(self._selector.take_written_paths(ends_job))
         self._add_linked_own_files()
@@ -170,6 +179,13 @@ class FactCollector:
             for real_path, link_path in links.items():
                 if f"{path}/".startswith(f"{real_path}/"):
                     self.add_fact("content", link_path + path[len(real_path) :], file.digest)
+
+    def _settle_database_logs(self) -> None:
+        """The job may have read new rows, or written them. A checkpoint shows in the database's version."""
+        for path in self._log_paths:
+            if not is_empty_log(path) or self.get_name(path) in self._changed_names:
+                self.note_change(path)  # It stays only for a database of the pipeline.
+                self._waive_check(path, "the database was written while the job had it open")
 
     def _settle_writable_paths(self) -> None:
         """Discarding an attempt for its own change would repeat for ever. No job may edit the pipeline."""

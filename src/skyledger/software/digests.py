@@ -27,6 +27,7 @@ class HashedFile(NamedTuple):
     device: int
     version: FileVersion
     is_settled: bool  # Whether any later write changes `version`.
+    link_count: int
 
 
 class SharedTable:
@@ -97,7 +98,7 @@ class FileHasher:
     def find_digest(self, status: os.stat_result, offset: int = 0) -> HashedFile | None:
         version = get_file_version(status)
         digest = self.table.read_value(_build_key(status, offset))
-        return HashedFile(digest.hex(), status.st_dev, version, True) if digest else None
+        return HashedFile(digest.hex(), status.st_dev, version, True, status.st_nlink) if digest else None
 
     def _read_file(self, descriptor: int, status: os.stat_result, offset: int) -> HashedFile:
         if not stat.S_ISREG(status.st_mode):
@@ -109,7 +110,7 @@ class FileHasher:
             digest.update(_read_exactly(descriptor, min(_READ_BYTES, status.st_size - position), position))
         if is_settled := is_settled and get_file_version(os.fstat(descriptor)) == version:
             self.table.write_value(_build_key(status, offset), digest.digest())
-        return HashedFile(digest.hexdigest(), status.st_dev, version, is_settled)
+        return HashedFile(digest.hexdigest(), status.st_dev, version, is_settled, status.st_nlink)
 
 
 def _build_key(status: os.stat_result, offset: int) -> object:

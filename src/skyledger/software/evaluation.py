@@ -9,6 +9,7 @@ import stat
 from collections.abc import Iterable, Mapping
 
 from skyledger.software.context import Context
+from skyledger.software.databases import is_empty_log
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher
 from skyledger.software.exclusions import DISTRIBUTION_PATH
 from skyledger.software.records import ABSENT, is_own_name
@@ -46,7 +47,7 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
     try:
         match aspect:
             case "content" | "bytecode":
-                if not stat.S_ISREG((status := os.stat(path)).st_mode):
+                if not stat.S_ISREG((status := os.stat(path)).st_mode) or is_empty_log(path):
                     return ABSENT
                 if aspect == "bytecode":
                     return hasher.hash_file(path, BYTECODE_HEADER_BYTES).digest

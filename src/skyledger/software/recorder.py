@@ -12,6 +12,7 @@ from skyledger.software.bytecode import BytecodeRule
 from skyledger.software.calls import FileStatus, PathCall, read_file_status, read_new_path
 from skyledger.software.collection import FactCollector
 from skyledger.software.context import Context
+from skyledger.software.databases import INDEX_SUFFIX, is_companion_file, is_empty_log
 from skyledger.software.digests import FileHasher
 from skyledger.software.elf import read_loader
 from skyledger.software.evaluation import (
@@ -186,6 +187,11 @@ class Recorder:
                     self._collector.add_fact("names", path)
                 descriptor_path = tracee.get_descriptor_path(result) if result >= 0 else None
                 self._bytecode.record_read(tracee.pid, path, descriptor_path)
+        elif is_empty_log(path):
+            if path := self._selector.resolve_path(path):
+                self._collector.add_empty_log(path)
+        elif path.endswith(INDEX_SUFFIX) and is_companion_file(path):
+            return  # It only describes the log.
         elif operation == "open" and result >= 0:
             self._record_open(tracee, call, tracee.get_descriptor_path(result))
         elif operation in ("rename", "link") and result == 0:
