@@ -27,6 +27,8 @@ Exclusions are inherited in the same step, as an ordinary completion. It precede
 A first block moves together with its second block, and a shard's interior with its group. After a fence, the first block goes to the new owner of the second.
 The backlog of the later phase omits adoptable jobs, while a move counts them, since the recipient has to run them.
 
+A site whose pilots left during an approval looked infinitely slow, and gave away the whole later phase. While no reader of its packs has passed the barrier, it now neither rebalances that phase nor counts as stalled.
+
 ## Space
 
 The first rule dropped packs when free space fell below twice the unaccepted bytes. In the first phase those are few, because each block is accepted at once, so the kept bytes were not bounded by anything that grew with them.

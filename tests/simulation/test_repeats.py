@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.config.campaign import Policy
+from skyledger.config.cluster import Role
 from skyledger.protocol.control import UpdatePipeline
 from skyledger.protocol.records import MoveReason
 from tests.simulation.cluster import SimulatedCluster, run_cluster
@@ -42,6 +43,22 @@ def test_packs_are_copied_only_after_the_barrier_and_in_bounded_batches(monkeypa
     cluster = run_graph(
         REPEATS.replace_stage("fit", needs_approval=True), 3, check_progress, policy=NO_INTERMEDIATES
     )
+    assert cluster.pipeline.count_starts("pixels") == 0
+
+
+def test_site_whose_workers_leave_at_the_barrier_keeps_its_blocks() -> None:
+    async def stop_workers(cluster: SimulatedCluster) -> None:
+        await cluster.wait_for_stage("fit")
+        workers = cluster.list_hosts(NORTHMOOR, Role.WORKER)
+        for worker in workers:
+            worker.lose_power()
+        await asyncio.sleep(60)
+        for worker in workers:
+            worker.start()
+        await asyncio.sleep(5)
+
+    graph = REPEATS.replace_stage("fit", needs_approval=True)
+    cluster = run_graph(graph, 3, stop_workers, policy=Policy(fence_after_s=3.0))
     assert cluster.pipeline.count_starts("pixels") == 0
 
 

@@ -35,6 +35,17 @@ def find_adoptable_blocks(campaign: Campaign, site: str) -> BitMap:
     return BitMap.union(BitMap(), *blocks) & campaign.unaccepted_blocks[site]
 
 
+def has_ready_reader(campaign: Campaign, block: int) -> bool:
+    """Return whether a local reader of `block` waits for no earlier phase."""
+    graph = campaign.graph
+
+    def is_final(source: int) -> bool:
+        is_accepted = source in campaign.accepted_blocks
+        return is_accepted and not campaign.awaits_approval(graph.get_stage_name(source))
+
+    return any(all(map(is_final, graph.barrier_inputs[reader])) for reader in graph.readers[block])
+
+
 def find_kept_blocks(campaign: Campaign, site: str) -> dict[str, BitMap]:
     """Return the site's accepted blocks for which `keeps_repeated_packs` is true, by stage."""
     graph, kept = campaign.graph, defaultdict[str, BitMap](BitMap)

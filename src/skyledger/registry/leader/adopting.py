@@ -201,12 +201,5 @@ def _list_waiting_blocks(campaign: SiteCampaign) -> list[int]:
 
 def _is_needed(campaign: SiteCampaign, block: int, has_packs: bool = True) -> bool:
     """A block without packs does not wait for a reader, so that its jobs fill the slots at a barrier."""
-    graph, ledger = campaign.graph, campaign.ledger
-
-    def is_final(source: int) -> bool:
-        return source in ledger.accepted_blocks and not ledger.awaits_approval(graph.get_stage_name(source))
-
-    is_awaited = not has_packs or any(
-        all(map(is_final, graph.barrier_inputs[item])) for item in graph.readers[block]
-    )
+    is_awaited = not has_packs or repeats.has_ready_reader(campaign.ledger, block)
     return is_awaited and campaign.is_assigned(block) and campaign.has_barrier_inputs(block)

@@ -19,7 +19,7 @@ from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import PendingReassignment
 from skyledger.registry.machine import RegistryMachine
-from skyledger.registry.scheduling import draining
+from skyledger.registry.scheduling import draining, repeats
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.registry.scheduling.link_rate import LinkRateEstimator
 from skyledger.registry.scheduling.rebalancing import Rebalancer, list_reached_phases
@@ -104,7 +104,7 @@ class ReassignmentMachine:
         # Workers may leave during a pause, which is no stall.
         is_paused = report.capacity.is_paused or campaign.ledger.is_paused
         is_over = campaign.ledger.is_cancelled or campaign.ledger.is_complete
-        if is_over or is_paused or report.capacity.can_work:
+        if is_over or is_paused or report.capacity.can_work or _waits_with_packs(campaign, report):
             self._stalled_since = None
         elif self._stalled_since is None:
             self._stalled_since = now
@@ -262,7 +262,8 @@ class ReassignmentMachine:
         moves: list[Move] = []
         for phase in list_reached_phases(campaign, reports[self._site]):
             rebalancer = Rebalancer(campaign, reports, phase)
-            if (recipient := rebalancer.find_recipient()) is None:
+            recipient = rebalancer.find_recipient()
+            if recipient is None or repeats.waits_with_packs(campaign.ledger, self._site, phase):
                 continue
             since = previous[phase][1] if phase in previous and previous[phase][0] == recipient else now
             self._recipients[phase] = recipient, since
@@ -309,6 +310,17 @@ class ReassignmentMachine:
         ]
         reason = MoveReason.DRAIN if self._site in modes.drained else self._pending_reason
         return [Reassign(campaign.name, reason, self._site, moves)] if moves else []
+
+
+def _waits_with_packs(campaign: SiteCampaign, report: SiteReport) -> bool:
+    """Return whether the site needs no worker yet, and would lose packs by giving up its blocks."""
+    ledger, blocks = campaign.ledger, campaign.ledger.unaccepted_blocks[campaign.site]
+    phase = next((item for item in ledger.phases if blocks.intersect(item.blocks)), None)
+    return (
+        report.capacity.can_hand_off
+        and phase is not None
+        and repeats.waits_with_packs(ledger, campaign.site, phase)
+    )
 
 
 def _plan_survey_moves(scheduler: Scheduler, reports: Reports, now: float) -> list[Move]:

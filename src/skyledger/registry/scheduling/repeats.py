@@ -3,7 +3,17 @@
 from collections.abc import Iterable, Iterator
 
 from skyledger.ledger.campaign import Campaign
-from skyledger.ledger.repeats import list_second_blocks
+from skyledger.ledger.repeats import find_adoptable_blocks, has_ready_reader, list_second_blocks
+from skyledger.plan.phases import Phase
+
+
+def waits_with_packs(ledger: Campaign, site: str, phase: Phase) -> bool:
+    """Return whether `site` has packs for `phase`, and cannot use any yet.
+
+    Its workers may leave meanwhile, which must not move those blocks to a site that has to run them again.
+    """
+    blocks = find_adoptable_blocks(ledger, site) & phase.blocks
+    return bool(blocks) and not any(has_ready_reader(ledger, block) for block in blocks)
 
 
 def iterate_shard_prefix(ledger: Campaign, blocks: Iterable[int], recipient: str) -> Iterator[int]:
