@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import errno
 from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from random import Random
@@ -187,6 +188,16 @@ class RegistryHost(Host):
     def kill(self, *, reboot: bool = False) -> None:
         super().kill(reboot=reboot)
         self.node = None
+
+    def _report_exit(self, process: SimulatedProcess, task: asyncio.Task) -> None:
+        """A node of a rebuilt or added site cannot form on a full disk. Its supervisor restarts it."""
+        error = None if process.is_killed or task.cancelled() else find_first_error(task.exception())
+        is_new = self._fabric.cluster.sites[self.site].incarnation if error else False
+        if is_new and self.node is None and getattr(error, "errno", None) == errno.ENOSPC:
+            self.kill()
+            task.get_loop().call_later(1.0, self.start, context=contextvars.Context())
+        else:
+            super()._report_exit(process, task)
 
     def create_node(self, *arguments: Any, **options: Any) -> RegistryNode:
         """Return a real node whose state machines report to the monitor."""

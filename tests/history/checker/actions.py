@@ -28,7 +28,7 @@ class ControlState:
                 return replace(self, is_paused=action == "pause")
             case "fence_site":
                 return replace(self, fenced_sites=self.fenced_sites | {command["target_site"]})
-            case "resume_site":
+            case "resume_site" | "rebuild_site":
                 return replace(self, fenced_sites=self.fenced_sites - {command["target_site"]})
             case "update_pipeline":
                 return replace(self, pipeline_version=command["pipeline_version"])
@@ -46,6 +46,13 @@ class ActionLog:
         reads = history.list_replies("campaign.records")
         # The longest observed log. An entry is a command's reason, or the name of a ledger event.
         self.entries: list[str] = max((reply["actions"] for _, reply in reads), key=len, default=[])
+        # The testbed sends these unrecorded and without a reason, for the one site that it may destroy.
+        self.rebuild_commands = {
+            action: {"action": action, "target_site": fault.site}
+            for fault in history.faults
+            if fault.action == "destroy_site"
+            for action in ("fence_site", "rebuild_site")
+        }
         self.states = [ControlState()]  # By prefix length.
         for entry in self.entries:
             self.states.append(self.states[-1].apply_command(self.get_command(entry)))
@@ -54,7 +61,11 @@ class ActionLog:
             self._reads[call.request.machine, call.request.site].append(call)
 
     def get_command(self, entry: str) -> dict[str, Any]:
-        return self.attempts[entry][0].request.data if entry in self.attempts else {}
+        return (
+            self.attempts[entry][0].request.data
+            if entry in self.attempts
+            else self.rebuild_commands.get(entry, {})
+        )
 
     def list_possible_states(self, start: Event, end: Event, delay_s: float = 0.0) -> list[ControlState]:
         """Return each state that the site of `start` may have had from `delay_s` before it until `end`."""

@@ -18,9 +18,9 @@ def check_command_outcomes(history: History, _release: Release) -> Iterator[str]
     for call in history.calls["site.pause"]:
         attempts[call.request.data.get("reason")].append(call)
     for entry, count in Counter(log.entries).items():
-        if count > 1 and entry != "rejoin":
+        if count > 1 and entry not in ("rejoin", "fence_site"):
             yield f"the audit log has {entry!r} {count} times"
-        if entry not in attempts and entry not in LEDGER_EVENTS:
+        if entry not in attempts and entry not in (*LEDGER_EVENTS, *log.rebuild_commands):
             yield f"the audit log has {entry!r}, which no operator sent"
         for call in attempts.get(entry, ()):
             if call.error and call.error.data["code"] == "invalid":
