@@ -1,4 +1,4 @@
-"""Where a patch job's inputs are: small ones packed in one buffer, and large ones in a file each."""
+"""Where a job's inputs are: small ones packed in one buffer, and large ones in a file each or a stream."""
 
 import contextlib
 import fcntl
@@ -6,9 +6,12 @@ import mmap
 import os
 import shutil
 import signal
+import socket
 import stat
+import struct
 import weakref
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +24,12 @@ from skyledger.plan.arrays import IntArray
 MAX_WRITE_BYTES = 16 << 20
 COMPARISON_BYTES = 256 << 10
 SPARE_SUFFIX = ".spare"
+ROW_REQUEST = struct.Struct("Q")
+VERIFIED_MARKER = b"\x01"  # Follows a streamed value that has matched its SHA-256.
+
+
+class InputUnavailableError(Exception):
+    """A streamed input could not be read. The worker discards the attempt, even if the job catches this."""
 
 
 class Spool:
@@ -153,6 +162,38 @@ class FileColumn(InputColumn):
 
     def _get_path(self, image: int) -> Path:
         return self._directory / str(self.file_numbers[image])
+
+
+class StreamedColumn(InputColumn):
+    """Each read asks the worker's `StreamServer`, so only the values in use take space."""
+
+    def __init__(self, socket_path: str, sizes: IntArray) -> None:
+        self._socket_path = socket_path
+        self.sizes = sizes
+
+    def read_value(self, image: int) -> bytes:
+        return b"".join(self._receive_parts(image, self.sizes.item(image)))
+
+    def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
+        data = b"".join(map(self.read_value, images.tolist()))
+        return build_binary_array(data, np.append(0, self.sizes[images].cumsum()))
+
+    def copy_value(self, image: int, path: str | Path) -> None:
+        with open(path, "wb") as file:
+            file.writelines(self._receive_parts(image, MAX_WRITE_BYTES))
+
+    def _receive_parts(self, image: int, max_part_bytes: int) -> Iterator[bytes]:
+        remaining_bytes = self.sizes.item(image)
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(None)  # The job may have set a default.
+            connection.connect(self._socket_path)
+            connection.sendall(ROW_REQUEST.pack(image))
+            with connection.makefile("rb") as stream:
+                while remaining_bytes and (part := stream.read(min(remaining_bytes, max_part_bytes))):
+                    remaining_bytes -= len(part)
+                    yield part
+                if remaining_bytes or stream.read(len(VERIFIED_MARKER)) != VERIFIED_MARKER:
+                    raise InputUnavailableError("the worker could not fetch an input from the stores")
 
 
 def _is_private_copy(path: Path, original: Path) -> bool:

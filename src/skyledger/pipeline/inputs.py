@@ -2,6 +2,7 @@
 
 The worker fetches and verifies every input before the job starts. A read therefore never waits for the
 network and cannot fail, in a child process or on the event loop. Inputs are freed when the call ends.
+Only inputs that would not fit under TMPDIR are fetched as they are read.
 """
 
 import contextlib

@@ -9,10 +9,8 @@ import contextlib
 import itertools
 import os
 import shutil
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import BinaryIO
 
 import numpy as np
 
@@ -20,7 +18,8 @@ from skyledger.pipeline.columns import SPARE_SUFFIX, FileColumn
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.protocol.resources import NO_RESOURCES
 from skyledger.system.concurrency import process_items
-from skyledger.system.file_versions import FileVersion, read_file_version
+from skyledger.system.file_versions import read_file_version
+from skyledger.worker.cache_peers import CachePeers
 from skyledger.worker.fetching import ColumnFetcher
 from skyledger.worker.processes.child import ForkServer
 
@@ -39,15 +38,20 @@ class _Entry:
     path: Path
     user_count: int = 0
     spare_bytes: int = 0  # The size of the entry's spare copy when a job last released it.
-    version: FileVersion | None = None  # Set once the file is complete and verified.
+    version: tuple[int, ...] | None = None  # Set once the file is complete and verified.
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     def is_unchanged(self) -> bool:
-        return read_file_version(self.path) == self.version
+        return self.read_version() == self.version
+
+    def read_version(self) -> tuple[int, ...] | None:
+        """Omit the change time, which a peer's hard link advances."""
+        return (version := read_file_version(self.path)) and version[:-1]
 
 
 class InputCache:
-    def __init__(self, slot_count: int, memory_mib: int) -> None:
+    def __init__(self, site: str, slot_count: int, memory_mib: int) -> None:
+        self._site = site
         self._max_bytes = min(MAX_BYTES_PER_SLOT * slot_count, MAX_MEMORY_SHARE * (memory_mib << 20))
         self._byte_count = 0
         self._entries: dict[bytes, _Entry] = {}
@@ -56,6 +60,8 @@ class InputCache:
         self._directory: Path | None = None
         self._directory_lock = asyncio.Lock()
         self._resources = contextlib.AsyncExitStack()
+        self.peers: CachePeers | None = None
+        self.free_bytes = 0  # Under TMPDIR, when the directory was created.
 
     async def aclose(self) -> None:
         await self._resources.aclose()
@@ -68,7 +74,8 @@ class InputCache:
                 server = self._resources.enter_context(contextlib.closing(ForkServer()))
                 child = await self._resources.enter_async_context(server.open_child("cache", NO_RESOURCES))
                 usage = await asyncio.to_thread(shutil.disk_usage, child.directory)
-                self._directory = child.directory
+                self.peers = await asyncio.to_thread(CachePeers, child.directory, self._site)
+                self._directory, self.free_bytes = child.directory, usage.free
                 self._max_bytes = min(self._max_bytes, MAX_DISK_SHARE * usage.free)
             return self._directory
 
@@ -96,6 +103,7 @@ class InputCache:
             del self._unused_entries[entry := next(iter(self._unused_entries))]
             if self._entries.get(entry.digest) is entry:
                 del self._entries[entry.digest]
+                paths += [self.peers.get_offered_path(entry.digest)] if self.peers else []
             self._byte_count -= entry.size + entry.spare_bytes
             paths += [entry.path, entry.path.with_suffix(SPARE_SUFFIX)]
         if paths:
@@ -109,6 +117,8 @@ class CacheWriter:
         self._cache = cache
         self._directory = directory
         self._fetcher = fetcher
+        assert cache.peers is not None
+        self._peers = cache.peers
         self._entries: dict[int, _Entry] = {}  # By image.
         self.column = FileColumn(directory, fetcher.locations.size)
 
@@ -120,6 +130,8 @@ class CacheWriter:
             entry = self._entries[image] = self._cache.acquire_entry(self._directory, digest, size)
             self.column.file_numbers[image] = int(entry.path.name)
         await self._cache.evict_entries()
+        if any(self._entries[image].version is None for image in images):
+            await asyncio.to_thread(self._peers.discover_peers)
         try:
             await process_items(self._fetch_image, images, MAX_CONCURRENT_DOWNLOADS)
         except OSError:  # The files that did fit must not keep TMPDIR full for other jobs.
@@ -139,20 +151,23 @@ class CacheWriter:
         entry = self._entries[image]
         async with entry.lock:
             if entry.version is None:
-                await _create_file(
-                    entry.path, lambda file: self._fetcher.copy_value(image, lambda _, data: file.write(data))
-                )
-                entry.version = read_file_version(entry.path)
+                if await self._peers.link_file(entry.digest, entry.size, entry.path):
+                    self._peers.offer_file(entry.digest, entry.path)
+                else:
+                    await self._download_image(image, entry)
+                entry.version = entry.read_version()
 
-
-async def _create_file(path: Path, write: Callable[[BinaryIO], Awaitable[None]]) -> None:
-    try:
-        with open(path, "xb") as file:
-            await write(file)
-        path.chmod(0o400)
-    except BaseException:
-        _remove_files([path])
-        raise
+    async def _download_image(self, image: int, entry: _Entry) -> None:
+        try:
+            with open(entry.path, "xb") as file:
+                self._peers.offer_file(
+                    entry.digest, entry.path
+                )  # Peers then wait instead of fetching it too.
+                await self._fetcher.copy_value(image, lambda _, data: file.write(data))
+            entry.path.chmod(0o400)
+        except BaseException:
+            _remove_files([entry.path, self._peers.get_offered_path(entry.digest)])
+            raise
 
 
 def _remove_files(paths: list[Path]) -> None:

@@ -84,7 +84,7 @@ class CampaignRunner:
         )
         self._file_checker = FileChecker(context, self._preparer, tasks)
         self._stager = InputStager(
-            context.stores.read_ranges, context.slot_count, context.resources, self._meter
+            context.stores.read_ranges, context.site, context.slot_count, context.resources, self._meter
         )
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, plan_file, plan.graph, self._table, self._meter)

@@ -2,7 +2,7 @@
 
 import asyncio
 import hashlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, groupby
@@ -17,6 +17,7 @@ from skyledger.formats.manifest import OutputColumns
 from skyledger.net.rpc import RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
+from skyledger.store.client import MAX_INLINE_HASH_BYTES
 from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
 from skyledger.worker.metering import FetchMeter
@@ -93,22 +94,23 @@ class ColumnFetcher:
 
     async def copy_value(self, image: int, write: Callable[[int, memoryview], object]) -> None:
         """Call `write`, in a thread, with each part of the value and its offset, in order."""
+        start = 0
+        async for part in self.read_parts(image):
+            await asyncio.to_thread(write, start, part)
+            start += len(part)
 
-        def write_part(start: int, data: Buffer) -> None:
-            digest.update(data)
-            write(start, memoryview(data))
-
+    async def read_parts(self, image: int) -> AsyncGenerator[memoryview, None]:
+        """Yield the value's parts in order. They are verified only once the iteration ends."""
         locations, digest = self.locations, hashlib.sha256()
         offset, size = locations.offset.item(image), locations.size.item(image)
         for start in range(0, size, MAX_CHUNK_BYTES):
-            part = (
-                self.packs[locations.pack_index[image]],
-                offset + start,
-                min(MAX_CHUNK_BYTES, size - start),
-            )
-            await asyncio.to_thread(
-                write_part, start, *await self._read_ranges(self.blocks.item(image), [part])
-            )
+            part = self.packs[locations.pack_index[image]], offset + start, min(MAX_CHUNK_BYTES, size - start)
+            (data,) = await self._read_ranges(self.blocks.item(image), [part])
+            if len(data) > MAX_INLINE_HASH_BYTES:
+                await asyncio.to_thread(digest.update, data)
+            else:
+                digest.update(data)
+            yield memoryview(data)
         if digest.digest() != locations.sha256[image].tobytes():
             raise self._build_mismatch_error(image)
 

@@ -93,7 +93,7 @@ async def run_job(
     with unwrap_exception_groups():
         async with contextlib.AsyncExitStack() as stack:
             if inputs:
-                await stack.enter_async_context(_stage_inputs(read_ranges, lease, inputs))
+                await stack.enter_async_context(_stage_inputs(read_ranges, site, lease, inputs))
             async with asyncio.TaskGroup() as tasks:
                 is_interactive = pipeline.uses_debugger or isinstance(stage, FunctionStage)
                 runner = AttemptRunner(
@@ -131,16 +131,20 @@ async def _locate_inputs(
 
 @contextlib.asynccontextmanager
 async def _stage_inputs(
-    read_ranges: RangeReader, lease: LeaseState, inputs: list[LocatedSource]
+    read_ranges: RangeReader, site: str, lease: LeaseState, inputs: list[LocatedSource]
 ) -> AsyncIterator[None]:
     def announce_job(ready_count: int) -> None:
         if len(lease.take_waiting_jobs(ready_count)) and not is_ready.done():
             is_ready.set_result(None)
 
+    def report_error(error: Exception) -> None:
+        if not is_ready.done():  # Otherwise a stream has failed, which the job itself reports.
+            is_ready.set_exception(error)
+
     is_ready = asyncio.Future[None]()
-    stager = InputStager(read_ranges, 1, lease.grant.resources, FetchMeter())
+    stager = InputStager(read_ranges, site, 1, lease.grant.resources, FetchMeter())
     async with contextlib.aclosing(stager), open_background_tasks() as start_task:
-        start_task(stager.stage_lease(lease, inputs, announce_job, is_ready.set_exception))
+        start_task(stager.stage_lease(lease, inputs, announce_job, report_error))
         try:
             await is_ready
         except UnreadableInputError as error:

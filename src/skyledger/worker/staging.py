@@ -3,12 +3,14 @@
 A job is *staged* from the start of its fetch until it finishes. The slots limit the staged jobs, so the space
 for inputs does not depend on the size of a lease. Consecutive jobs keep the inputs that they share.
 An output with large values goes to the worker's cache, and any other to a spool of the lease.
+If the staged jobs' large values would not fit under TMPDIR, a function's jobs stream them instead.
 """
 
 import asyncio
 import bisect
+import contextlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -24,6 +26,7 @@ from skyledger.worker.fetching import ColumnFetcher, RangeReader, UnreadableInpu
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.metering import FetchMeter
 from skyledger.worker.spooling import SpoolWriter
+from skyledger.worker.streaming import StreamServer, open_stream_server
 
 MIN_CACHED_VALUE_BYTES = 256 << 10  # The mean of an output. Smaller values are worth no file or request each.
 MAX_MEMORY_BYTES = 1 << 30  # The limit for all leases whose spools are in memory. Further leases use TMPDIR.
@@ -34,7 +37,10 @@ MAX_STEP_BYTES = 256 << 20  # The jobs of one step wait for each other's inputs.
 # would free no page.
 TINY_VALUE_BYTES = 512
 MAX_CONCURRENT_FETCHES = 4
+MAX_CONCURRENT_STREAMS = 16  # Each holds one chunk in memory.
+MAX_STAGED_DISK_SHARE = 0.75  # Of the space that was free under TMPDIR. Jobs need the rest.
 
+_OutputKey = tuple[int, str]  # The index of a source, and the name of one of its outputs.
 FetchError = UnreadableInputError | OSError
 
 
@@ -70,6 +76,7 @@ class _Staging:
     on_ready: Callable[[int], None]
     on_error: Callable[[FetchError], None]
     writers: list[tuple[int, SpoolWriter | CacheWriter]] = field(default_factory=list)  # By source index.
+    streams: list[StreamServer] = field(default_factory=list)
     job_count: int = 0  # Staged, or finished and not yet evicted.
     is_fetching: bool = False
 
@@ -80,32 +87,47 @@ class _Staging:
             await writer.evict_images(is_needed[source_index])
         return is_needed
 
+    def check_inputs(self, indexes: IntArray) -> bool:
+        return all(stream.is_intact() for stream in self.streams) and all(
+            writer.check_images(self.sources[source_index].job_rows[index])
+            for source_index, writer in self.writers
+            if isinstance(writer, CacheWriter)
+            for index in indexes.tolist()
+        )
+
+    def count_peak_bytes(self, outputs: Collection[_OutputKey], job_limit: int) -> int:
+        """Return the most bytes of `outputs` that `job_limit` consecutive jobs read."""
+
+        def count_bytes(indexes: IntArray) -> int:
+            is_needed = [source.mark_rows(indexes) for source in self.sources]
+            sizes = (
+                self.sources[index].locations.outputs[name].size[is_needed[index]] for index, name in outputs
+            )
+            return sum(int(size.sum()) for size in sizes)
+
+        job_count = len(self.lease.jobs)
+        return max(map(count_bytes, np.split(np.arange(job_count), range(job_limit, job_count, job_limit))))
+
 
 class InputStager:
     def __init__(
-        self, read_ranges: RangeReader, slot_count: int, resources: Resources, meter: FetchMeter
+        self, read_ranges: RangeReader, site: str, slot_count: int, resources: Resources, meter: FetchMeter
     ) -> None:
         self._read_ranges = read_ranges
         self._count_concurrent_jobs = partial(count_concurrent_jobs, slot_count, resources)
         self._meter = meter
-        self._cache = InputCache(slot_count, resources.memory_mib)
+        self._cache = InputCache(site, slot_count, resources.memory_mib)
         self._memory_bytes = 0
         self._stagings: list[_Staging] = []  # The leases that are staged in steps, in order of priority.
         self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
+        self._stream_limit = asyncio.Semaphore(MAX_CONCURRENT_STREAMS)
 
     async def aclose(self) -> None:
         await self._cache.aclose()
 
     def check_inputs(self, lease: LeaseState, indexes: IntArray) -> bool:
-        """Return whether the cached inputs of the jobs at `indexes` are unchanged."""
-        return all(
-            writer.check_images(staging.sources[source_index].job_rows[index])
-            for staging in self._stagings
-            if staging.lease is lease
-            for source_index, writer in staging.writers
-            if isinstance(writer, CacheWriter)
-            for index in indexes.tolist()
-        )
+        """Return whether the jobs at `indexes` had unchanged cached inputs, and no failed stream."""
+        return all(staging.check_inputs(indexes) for staging in self._stagings if staging.lease is lease)
 
     async def stage_lease(
         self,
@@ -136,8 +158,18 @@ class InputStager:
         is_spooled = len(spooled) == len(fetchers)
         is_whole = is_spooled and (is_small or byte_count <= TINY_VALUE_BYTES * row_count)
         self._memory_bytes += byte_count * is_in_memory
+        servers = contextlib.AsyncExitStack()
         try:
+            is_streamed = not is_spooled and await self._needs_streaming(
+                staging, fetchers.keys() - spooled.keys()
+            )
             for (index, name), fetcher in fetchers.items():
+                if is_streamed and (index, name) not in spooled:
+                    directory = await self._cache.open_directory()
+                    server = open_stream_server(directory, fetcher, self._stream_limit, on_error)
+                    staging.streams.append(await servers.enter_async_context(server))
+                    sources[index].columns[name] = staging.streams[-1].column
+                    continue
                 writer: SpoolWriter | CacheWriter
                 if (index, name) in spooled:
                     writer = await asyncio.to_thread(
@@ -157,6 +189,7 @@ class InputStager:
             await self._stage_in_steps(staging, PREFETCH_BYTES * (is_in_memory and is_spooled))
         finally:
             try:
+                await servers.aclose()
                 # A child process or a traceback may keep the files open.
                 await staging.evict_other_jobs(np.arange(0))
             finally:
@@ -164,13 +197,26 @@ class InputStager:
                 self._stagings = [item for item in self._stagings if item is not staging]
                 self._wake_next_lease()
 
+    def _compute_job_limit(self, lease: LeaseState) -> int:
+        slot_count = self._count_concurrent_jobs(lease.grant.resources)
+        return slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
+
+    async def _needs_streaming(self, staging: _Staging, outputs: Collection[_OutputKey]) -> bool:
+        """A command needs files, and a job on the worker's event loop cannot wait for that loop."""
+        lease = staging.lease
+        if lease.stage_spec.command or lease.stage_spec.in_worker:
+            return False
+        await self._cache.open_directory()
+        peak_bytes = await asyncio.to_thread(
+            staging.count_peak_bytes, outputs, self._compute_job_limit(lease)
+        )
+        return peak_bytes > MAX_STAGED_DISK_SHARE * self._cache.free_bytes
+
     async def _stage_in_steps(self, staging: _Staging, prefetch_bytes: int) -> None:
         lease = staging.lease
         job_bytes = await asyncio.to_thread(list, map(LocatedSource.count_job_bytes, staging.sources))
         offsets = np.append(0, np.sum(job_bytes, axis=0).cumsum())
-        slot_count = self._count_concurrent_jobs(lease.grant.resources)
-        job_limit = slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
-        job_limit += prefetch_bytes // max(1, int(np.diff(offsets).max()))
+        job_limit = self._compute_job_limit(lease) + prefetch_bytes // max(1, int(np.diff(offsets).max()))
         bisect.insort(self._stagings, staging, key=lambda item: not item.lease.grant.is_urgent)
         while True:
             lease.has_changed.clear()
