@@ -36,7 +36,7 @@ With the year's plan, 2.2M inputs of 256 bytes, and stores replaced by memory, o
 
 Over half of the fetch is SHA-256 of single values. Locating compared every row with every manifest, so it now sorts the rows by block once.
 
-Reading from the stores while the job runs would hide the fetch. But a read could then fail inside user code, which today it cannot, so that was not built.
+Reading from the stores while the job runs would hide the fetch. That exists only for [large values](large-inputs.md), which are worth a request each.
 
 ## Loading stages
 

@@ -1,6 +1,5 @@
 """A function reads large inputs on demand if they would not fit under TMPDIR."""
 
-
 import pytest
 import uvloop
 
