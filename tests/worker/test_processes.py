@@ -135,8 +135,10 @@ def test_placeholders_stay_text_and_the_log_is_an_output(install_script):
     )
     site.pipeline = replace(site.pipeline, parameters={"text": text, "offset": -1.5, "limit": float("inf")})
     run_images(site, [4])
-    description, log = (site.files[pack] for pack in site.completions[0].packs)
-    assert log.decode() == f"{text}|-1.5|{{4}}|"
+    (contents,) = (site.files[pack] for pack in site.completions[0].packs)
+    log = f"{text}|-1.5|{{4}}|".encode()
+    description = contents.removesuffix(log)
+    assert contents.endswith(log)
     assert json.loads(description)["exposure_id"] == site.plan.exposures.ids[0]
     assert json.loads(description)["parameters"]["limit"] == "Infinity"
 
