@@ -10,6 +10,7 @@ from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.graphs import REPEATS
 from tests.simulation.scripting import run_graph, wait_for_stage_start
 from tests.simulation.settings import LYRA, NORTHMOOR
+from tests.simulation.test_repeats import ONLY_PIXELS
 
 
 @pytest.mark.slow
@@ -41,3 +42,8 @@ def test_release_counts_and_traces_the_jobs_that_ran_again() -> None:
 
     pipeline = {"job_seconds": 0.1, "stage_seconds": {"fit": 3.0}}
     run_graph(REPEATS, 3, check_release, pipeline=pipeline, policy=Policy(keep_intermediates=False))
+
+
+@pytest.mark.slow
+def test_release_verifies_if_only_the_second_instance_is_read() -> None:
+    assert run_graph(ONLY_PIXELS).campaign.release

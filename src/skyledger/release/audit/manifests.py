@@ -30,8 +30,10 @@ class ManifestAuditor:
         self._outputs: dict[int, OutputLocations] = {}  # By block. They have only digests and exclusions.
 
     def list_digest_columns(self, block: int) -> list[str]:
-        """Return the columns that `add_digests` needs: those of the outputs that later stages read."""
-        names = self._plan.pipeline.list_read_outputs(self._plan.graph.get_stage(block))
+        """Return the columns that `add_digests` needs: the outputs read of its stage, or of a repetition."""
+        pipeline, stage = self._plan.pipeline, self._plan.graph.get_stage(block)
+        instances = (item for item in pipeline.stage_table if stage.name in (item.name, item.repeats))
+        names = dict.fromkeys(name for item in instances for name in pipeline.list_read_outputs(item))
         return [f"{name}_sha256" for name in names]
 
     def add_digests(self, block: int, table: pa.Table) -> None:

@@ -74,7 +74,8 @@ class _ShardAuditor:
         except PARSE_ERRORS as error:
             if isinstance(error, RpcError) and error.code in RETRYABLE_CODES:
                 raise
-            self._result.problems.append(f"{path}: {error}")
+            cause = f"it lacks {error}" if isinstance(error, KeyError) else error  # Such as a column.
+            self._result.problems.append(f"{path}: {cause}")
 
     async def _run_check(self, check: Callable[..., None], *arguments: object) -> None:
         """Checks update the result, so only one thread runs at a time."""
