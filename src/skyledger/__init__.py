@@ -1,13 +1,14 @@
-"""Reprocess a sky survey across three computing centers into one verifiable catalog.
+"""Reprocess a sky survey across several computing centers into one verifiable catalog.
 
-The names exported here are the API for writing a pipeline. They are imported on first use, because they
-need numpy and pyarrow and most skyledger processes do not.
+The names exported here are `Client` with its errors, and the API for writing a pipeline. They are imported on
+first use, because they need numpy and pyarrow and most skyledger processes do not.
 """
 
 import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from skyledger.api.client import Client
     from skyledger.pipeline import (
         BatchResult,
         ExcludeJob,
@@ -24,20 +25,25 @@ if TYPE_CHECKING:
         SurveyBatch,
         SurveyJob,
     )
+    from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
 
 __all__ = [
     "BatchResult",
+    "Client",
     "ExcludeJob",
     "ExposureBatch",
     "ExposureJob",
     "ImageBatch",
     "ImageJob",
     "InputBatch",
+    "InputError",
     "JobInput",
     "PatchBandJob",
     "PatchBatch",
     "PatchInput",
     "PatchJob",
+    "ReleaseRefusedError",
+    "SkyledgerError",
     "SurveyBatch",
     "SurveyJob",
 ]
@@ -46,4 +52,5 @@ __all__ = [
 def __getattr__(name: str) -> object:
     if name not in __all__:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    return getattr(importlib.import_module("skyledger.pipeline"), name)
+    module = "api.client" if name == "Client" else "system.errors" if name.endswith("Error") else "pipeline"
+    return getattr(importlib.import_module(f"skyledger.{module}"), name)

@@ -3,7 +3,7 @@ import os
 import signal
 from unittest import mock
 
-from skyledger.cli import submit
+from skyledger.api import connection, submission
 
 CAMPAIGN = 'name = "dr2"\n[exposures.synthetic]\ncount = 1\n[pipeline.synthetic]\n'
 
@@ -22,13 +22,17 @@ def test_sigterm_cancels_a_submission_so_that_it_can_undo_its_pause(run_command,
     client.build_submission.return_value = mock.Mock(**{"spec.reuse": None}), b""
     replacements = {
         "commit_submission": wait_for_signal,
-        "run_as_operator": lambda _path, _site, operation: asyncio.run(operation(client)),
-        "read_ancestry": mock.AsyncMock(return_value=submit.Ancestry()),
+        "read_ancestry": mock.AsyncMock(return_value=submission.Ancestry()),
     }
     (path := tmp_path / "campaign.toml").write_text(CAMPAIGN)
     previous_handler = signal.signal(signal.SIGTERM, lambda *_: None)
     try:
-        with mock.patch.multiple(submit, **replacements):
+        with (
+            mock.patch.multiple(submission, **replacements),
+            mock.patch.object(
+                connection, "run_as_operator", lambda _path, _site, run: asyncio.run(run(client))
+            ),
+        ):
             result = run_command("submit", path, "--supersede")
     finally:
         signal.signal(signal.SIGTERM, previous_handler)

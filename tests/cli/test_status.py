@@ -5,6 +5,7 @@ import json
 from types import SimpleNamespace
 from unittest import mock
 
+from skyledger.api import connection
 from skyledger.cli import status
 
 
@@ -16,8 +17,8 @@ def test_watch_keeps_the_first_campaign_that_it_sees(run_command, monkeypatch):
         return SimpleNamespace(campaign=name, state=state, stale=False)
 
     client = mock.Mock(get_status=get_status)
-    monkeypatch.setattr(status, "run_as_operator", lambda _path, _site, run: asyncio.run(run(client)))
+    monkeypatch.setattr(connection, "run_as_operator", lambda _path, _site, run: asyncio.run(run(client)))
     monkeypatch.setattr(status, "print_json", lambda value: print(json.dumps(value.campaign)))
-    monkeypatch.setattr(status, "WATCH_INTERVAL_S", 0)
+    monkeypatch.setattr("skyledger.api.client.POLL_INTERVAL_S", 0)
     result = run_command("status", "--watch", "--json")
     assert (result.exit_code, result.stdout.split()) == (3, ["null", '"dr1"', '"dr1"'])

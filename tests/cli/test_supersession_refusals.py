@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from skyledger.cli import submit
+from skyledger.api import connection
 from tests.cli.test_signals import CAMPAIGN
 
 
@@ -14,7 +14,7 @@ from tests.cli.test_signals import CAMPAIGN
 def test_used_name_is_refused_before_any_write(run_command, tmp_path, monkeypatch, state):
     client = mock.AsyncMock()
     client.list_campaigns.return_value = [SimpleNamespace(name="dr2", state=state)]
-    monkeypatch.setattr(submit, "run_as_operator", lambda _path, _site, run: asyncio.run(run(client)))
+    monkeypatch.setattr(connection, "run_as_operator", lambda _path, _site, run: asyncio.run(run(client)))
     (path := tmp_path / "campaign.toml").write_text(CAMPAIGN)
     result = run_command("submit", path, "--supersede")
     assert result.exit_code == 2 and f"'dr2' is {state}; use another name" in result.stderr

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from skyledger.cli import common
+from skyledger.api import connection
 from skyledger.cli.main import main
 from skyledger.config.campaign import load_campaign
 from skyledger.plan.builder import build_plan
@@ -55,7 +55,7 @@ def test_changed_section_is_refused_by_name(tmp_path, monkeypatch, capsys, old, 
     spec.succession_keys = SuccessionKeys(None, ())
     client.get_records.return_value.spec = spec
     client.stores.read_file.return_value = encode_plan(build_plan(config))
-    monkeypatch.setattr(common, "open_operator", lambda *_: contextlib.nullcontext(client))
+    monkeypatch.setattr(connection, "open_operator", lambda *_: contextlib.nullcontext(client))
     for name, text in FILES.items():
         (tmp_path / name).write_text(text.replace(old, new))
 

@@ -14,8 +14,8 @@ from skyledger.config.cluster import ClusterConfig, write_cluster
 from skyledger.config.scenario import Scenario
 from skyledger.deploy.assignment import NodeCommand
 from skyledger.deploy.processes import PYTHON_MODULE_COMMAND
+from skyledger.protocol.operator import FINAL_STATES
 from skyledger.release.verify import verify_release
-from skyledger.release.waiting import FINAL_STATES
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.actions import FaultAction

@@ -5,13 +5,13 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from skyledger.cli import common
+from skyledger.api import connection
 from skyledger.cli.main import main
 
 
 @pytest.fixture
 def run_command(campaign, monkeypatch, capsys):
-    monkeypatch.setattr(common, "open_operator", lambda *_: contextlib.nullcontext(campaign))
+    monkeypatch.setattr(connection, "open_operator", lambda *_: contextlib.nullcontext(campaign))
 
     def run_main(*arguments):
         with pytest.raises(SystemExit) as raised:

@@ -1,25 +1,23 @@
 """Options and helpers that several commands share."""
 
-import contextlib
 import math
 import os
 import re
 import sys
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, TextIO, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TextIO
 
 import msgspec
 import typer
 
-from skyledger.config.cluster import ClusterConfig, Role, load_cluster
-from skyledger.net.rpc import Identity, Network
+from skyledger.api.connection import open_operator as open_operator
+from skyledger.api.connection import open_operator_network as open_operator_network
+from skyledger.api.connection import run_as_operator as run_as_operator
+from skyledger.api.connection import run_coroutine as run_coroutine
 from skyledger.system.errors import InputError
 
 if TYPE_CHECKING:
     from skyledger.client.operator import OperatorClient
-
-ResultT = TypeVar("ResultT")
 
 DEFAULT_CLUSTER_PATH = Path("cluster.toml")
 DEFAULT_HOST = "127.0.0.1"
@@ -108,58 +106,7 @@ def format_catalog_rows(row_count: int, dropped_row_count: int | msgspec.UnsetTy
     return f"{row_count:,} rows, and {dropped} dropped as outside their patch"
 
 
-def run_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
-    import uvloop  # Deferred, like the imports below, because offline commands do not need it.
-
-    return uvloop.run(coroutine)
-
-
-def open_operator_network(
-    cluster: ClusterConfig, directory: Path, site: str | None, role: Role = Role.OPERATOR
-) -> contextlib.AbstractAsyncContextManager[Network]:
-    from skyledger.net.tls import find_local_site
-    from skyledger.net.transport import open_network
-
-    site = site or find_local_site(cluster, directory, role)
-    return open_network(cluster, directory, Identity(site, role), f"{site}-{role}")
-
-
-@contextlib.asynccontextmanager
-async def open_operator(
-    cluster_path: Path, site: str | None, role: Role = Role.OPERATOR
-) -> AsyncIterator["OperatorClient"]:
-    from skyledger.client.operator import OperatorClient
-    from skyledger.node.discovery import watch_cluster_id
-    from skyledger.node.reloading import ClusterFileWatcher
-    from skyledger.system.concurrency import open_background_tasks
-
-    cluster = load_cluster(cluster_path)
-    async with open_operator_network(cluster, cluster_path.parent, site, role) as network:
-        client = OperatorClient(network, cluster)
-        async with (
-            client.report_partial_effect(),
-            client.explain_outage(),
-            watch_cluster_id(cluster, network),
-            open_background_tasks() as start_task,
-        ):
-            start_task(ClusterFileWatcher(cluster, cluster_path).run())
-            yield client
-
-
 async def warn_if_stale(client: "OperatorClient") -> None:
     """For a query that also works at a cut-off site, where it shows that site's copy of the ledger."""
     if (await client.get_status()).stale:
         print_diagnostic(f"warning: {client.site} has no ledger quorum, so this answer may be out of date")
-
-
-def run_as_operator(
-    cluster_path: Path,
-    site: str | None,
-    operation: Callable[["OperatorClient"], Awaitable[ResultT]],
-    role: Role = Role.OPERATOR,
-) -> ResultT:
-    async def run_operation() -> ResultT:
-        async with open_operator(cluster_path, site, role) as client:
-            return await operation(client)
-
-    return run_coroutine(run_operation())

@@ -9,6 +9,7 @@ import typer
 from msgspec.structs import asdict
 from rich.filesize import decimal as format_bytes
 
+from skyledger.api.client import Client
 from skyledger.cli.candidate import CandidateOption, ConeOption, parse_candidate
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
@@ -19,7 +20,6 @@ from skyledger.cli.common import (
     SiteOption,
     create_duration_option,
     format_catalog_rows,
-    open_operator,
     print_diagnostic,
     print_json,
     print_text,
@@ -27,24 +27,17 @@ from skyledger.cli.common import (
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.results import count_results_by_version
-from skyledger.net.rpc import RpcError
 from skyledger.protocol.operator import CampaignRecords, Status
-from skyledger.protocol.records import Release
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.protocol.software import Waivers
 from skyledger.release.accounting.descriptions import describe_row_accounts
 from skyledger.release.audit.release import VerificationReport
-from skyledger.release.export import export_release
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.publish import (
     check_release,
-    publish_release,
-    read_row_accounts,
-    resolve_release_campaign,
 )
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import Progress, verify_stored_release
-from skyledger.release.waiting import publish_when_complete
 from skyledger.system.errors import InputError
 
 MAX_PRINTED_PROBLEMS = 50
@@ -123,39 +116,18 @@ def run_publish(
     """Commit the release to the ledger, or list every reason for refusing it."""
     if timeout_s is not None and not wait:
         raise InputError("--timeout requires --wait")
-
-    async def publish_campaign(client: OperatorClient) -> tuple[str, Release]:
-        if wait:
-            return await publish_when_complete(
-                client,
-                campaign,
-                print_diagnostic,
-                timeout_s,
-                waivers=Waivers(allows_mixed_software, allows_unobserved),
-            )
-        name = await resolve_release_campaign(client, campaign)
-        return name, await publish_release(
-            client, name, waivers=Waivers(allows_mixed_software, allows_unobserved)
-        )
-
-    async def publish_and_read_accounts(
-        client: OperatorClient,
-    ) -> tuple[str, Release, dict[str, RowAccount] | None]:
-        name, release = await publish_campaign(client)
-        try:
-            return name, release, await read_row_accounts(client, release)
-        except RpcError as error:  # The release is committed, so the command has succeeded.
-            print_diagnostic(
-                f"warning: cannot read the release's counts of dropped and duplicated rows: {error}"
-            )
-            return name, release, None
-
-    name, release, accounts = run_as_operator(cluster_path, site, publish_and_read_accounts)
+    release = Client(cluster_path, site, report_message=print_diagnostic).publish_release(
+        campaign,
+        wait=wait,
+        timeout_s=timeout_s,
+        allow_mixed_software=allows_mixed_software,
+        allow_unobserved=allows_unobserved,
+    )
     if as_json:
-        print_json({"campaign": name, "root_digest": release.root_digest.hex(), "row_accounts": accounts})
+        print_json(release)
     else:
-        print(f"Published {name} with root digest {release.root_digest.hex()}")
-        print_row_accounts(accounts or {})
+        print(f"Published {release.campaign} with root digest {release.root_digest}")
+        print_row_accounts(release.row_accounts or {})
 
 
 def run_export(
@@ -169,17 +141,7 @@ def run_export(
 ) -> None:
     """Copy the published release, or a candidate, from the stores into a directory."""
     candidate = parse_candidate(is_candidate, cone)
-    summary = run_as_operator(
-        cluster_path,
-        site,
-        lambda client: export_release(
-            client,
-            output_directory,
-            campaign,
-            candidate=candidate,
-            open_client=partial(open_operator, cluster_path, client.site),
-        ),
-    )
+    summary = Client(cluster_path, site).export_release(output_directory, campaign, candidate=candidate)
     if as_json:
         print_json(summary)
     else:

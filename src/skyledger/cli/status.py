@@ -1,6 +1,5 @@
 """`skyledger status` and `transfers`."""
 
-import asyncio
 import itertools
 import math
 from typing import Annotated
@@ -10,6 +9,7 @@ from rich.console import Console
 from rich.filesize import decimal as format_bytes
 from rich.table import Column, Table
 
+from skyledger.api.client import Client
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     CampaignOption,
@@ -22,12 +22,10 @@ from skyledger.cli.common import (
     run_as_operator,
 )
 from skyledger.client.operator import OperatorClient
-from skyledger.client.quorums import find_quorum_problems
 from skyledger.ledger.next_steps import describe_next_step
 from skyledger.protocol.operator import SiteStatus, Status, Transfer
 from skyledger.system.errors import ReleaseRefusedError
 
-WATCH_INTERVAL_S = 1.0
 MIN_PRINTED_LAG = 100  # A healthy follower may be a few entries behind.
 
 console = Console(highlight=False, markup=False)
@@ -47,20 +45,14 @@ def show_status(
     as_json: JsonOption = False,
 ) -> None:
     """Show the campaign's progress as one site sees it."""
-
-    async def print_statuses(client: OperatorClient) -> None:
-        name = campaign
-        while True:
-            status = await _get_explained_status(client, name)
-            name = status.campaign  # A successor's completion must not pass for this campaign's.
-            (print_json if as_json else _print_status)(status)
-            if watch and status.state in ("blocked", "cancelled", "superseded"):
-                raise typer.Exit(ReleaseRefusedError.exit_code)
-            if not watch or status.state in ("complete", "published"):
-                return
-            await asyncio.sleep(WATCH_INTERVAL_S)
-
-    run_as_operator(cluster_path, site, print_statuses)
+    client, print_status = Client(cluster_path, site), print_json if as_json else _print_status
+    if not watch:
+        print_status(client.get_status(campaign))
+    elif client.wait_for_campaign(campaign, report_status=print_status).state not in (
+        "complete",
+        "published",
+    ):
+        raise typer.Exit(ReleaseRefusedError.exit_code)
 
 
 def show_transfers(
@@ -100,14 +92,6 @@ def show_transfers(
             )
     for name in stale_sites:
         print(f"STALE: the figures for links to {name} are {sites[name].age_s:.0f} s old")
-
-
-async def _get_explained_status(client: OperatorClient, campaign: str | None) -> Status:
-    """Add the names of the awaited nodes if the ledger has no quorum."""
-    status = await client.get_status(campaign)
-    if status.stale:
-        status.add_problems(find_quorum_problems(client.site, await client.poll_registry_nodes(client.site)))
-    return status
 
 
 def create_table(first_header: str, *headers: str) -> Table:

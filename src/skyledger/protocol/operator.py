@@ -23,6 +23,7 @@ CampaignState = Literal[
     "none", "running", "paused", "blocked", "complete", "published", "cancelled", "superseded"
 ]
 CLOSED_STATES = ("published", "cancelled", "superseded")
+FINAL_STATES = ("blocked", "complete", *CLOSED_STATES)  # No more jobs will run.
 # "slow": connected, but the replies are late. "relayed": through the third site.
 Route = Literal["direct", "slow", "relayed", "down"]
 FollowerLags = dict[str, dict[str, int]]  # Committed entries that a follower lacks, by Raft group and node.

@@ -5,14 +5,13 @@ from collections.abc import Callable
 
 from skyledger.client.operator import OperatorClient
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.operator import CLOSED_STATES
+from skyledger.protocol.operator import FINAL_STATES
 from skyledger.protocol.records import Release
 from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.release.publish import publish_release, resolve_release_campaign
 from skyledger.system.backoff import Backoff
 from skyledger.system.errors import ReleaseRefusedError
 
-FINAL_STATES = ("blocked", "complete", *CLOSED_STATES)  # No more jobs will run.
 POLL_INTERVAL_S = 1.0
 FINAL_POLL_INTERVAL_S = 0.25  # The wait for the next poll counts towards the makespan.
 FINAL_PROGRESS = 0.99

@@ -5,12 +5,13 @@ import logging
 from functools import partial
 
 from skyledger.net.rpc import ErrorCode, RpcError
+from skyledger.protocol.operator import FINAL_STATES
 from skyledger.protocol.records import Release
 from skyledger.protocol.software import MIXTURE_REMEDY, Waivers
 from skyledger.release.export import export_release
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.publish import publish_release
-from skyledger.release.waiting import FINAL_STATES, RetryPolicy
+from skyledger.release.waiting import RetryPolicy
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
 from skyledger.testbed.cluster import Testbed, open_site_operator
 from skyledger.testbed.monitor import StatusMonitor

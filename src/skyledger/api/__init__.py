@@ -1,0 +1,1 @@
+"""The Python interface to a running cluster, which the commands use too."""

@@ -1,0 +1,100 @@
+"""Plans a campaign file, and submits it or estimates its reuse."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from skyledger.api.results import SubmittedCampaign
+from skyledger.client.ancestors import read_ancestry
+from skyledger.client.changes import list_changed_sections
+from skyledger.client.operator import OperatorClient
+from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
+from skyledger.client.reuse_review import find_reuse_warnings
+from skyledger.client.software_review import describe_unobserved_stages
+from skyledger.client.succession import Ancestry
+from skyledger.client.supersession import commit_submission
+from skyledger.config.campaign import load_campaign
+from skyledger.config.pipeline import resolve_pipeline
+from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
+from skyledger.plan.builder import build_plan
+from skyledger.plan.plan import Plan
+from skyledger.protocol.operator import SubmitRequest
+from skyledger.release.source_software import add_source_software
+from skyledger.system.errors import InputError
+
+
+class Submission:
+    """Reads and checks the file at once, so that a mistake in it needs no cluster."""
+
+    def __init__(self, campaign_path: Path, report_message: Callable[[str], None]) -> None:
+        self._path = campaign_path
+        self._report_message = report_message
+        self._config = load_campaign(campaign_path)
+        self._pipeline = pin_pipeline(resolve_pipeline(self._config.pipeline), campaign_path.parent)
+        for warning in describe_unobserved_stages(self._pipeline):
+            report_message(f"warning: {warning}")
+
+    async def estimate_reuse(self, client: OperatorClient) -> ReuseEstimate:
+        await client.confirm_ledger()
+        ancestry, plan, request, _ = await self._prepare_request(client, supersedes=True, is_dry_run=True)
+        return await estimate_reuse(client, ancestry, plan, request)
+
+    async def submit_plan(
+        self,
+        client: OperatorClient,
+        *,
+        supersedes: bool,
+        max_discarded_job_count: int | None,
+        run_commit: Callable[[Coroutine[Any, Any, int]], Awaitable[int]],
+    ) -> SubmittedCampaign:
+        """`run_commit` awaits the step that pauses the open campaign, and resumes it if cancelled."""
+        name = self._config.name
+        await client.confirm_ledger()
+        for campaign in await client.list_campaigns():
+            if campaign.name == name:
+                if campaign.state in ("cancelled", "superseded"):  # The ledger would refuse after the pause.
+                    raise InputError(f"name: campaign {name!r} is {campaign.state}; use another name")
+                await self._check_same_campaign(client)
+                return SubmittedCampaign(name, campaign.total_job_count, 0)
+        _, plan, request, contents = await self._prepare_request(
+            client, supersedes=supersedes, is_dry_run=False
+        )
+        await client.upload_plan(request.spec.plan, contents)
+        discarded_job_count = await run_commit(
+            commit_submission(client, request, max_discarded_job_count, self._report_message)
+        )
+        return SubmittedCampaign(name, sum(plan.graph.job_counts), discarded_job_count)
+
+    async def _prepare_request(
+        self, client: OperatorClient, *, supersedes: bool, is_dry_run: bool
+    ) -> tuple[Ancestry, Plan, SubmitRequest, bytes]:
+        config, pipeline = self._config, self._pipeline
+        ancestry = await read_ancestry(client, config, supersedes=supersedes)
+        plan = replace(await asyncio.to_thread(build_plan, config, ancestry.base_shards), pipeline=pipeline)
+        ancestry = await add_source_software(client, ancestry, pipeline, is_dry_run=is_dry_run)
+        request, contents = await client.build_submission(config, plan, ancestry)
+        if reuse := request.spec.reuse:
+            for warning in dict.fromkeys(find_reuse_warnings(ancestry, reuse, pipeline)):
+                self._report_message(f"warning: {warning}")
+        return ancestry, plan, request, contents
+
+    async def _check_same_campaign(self, client: OperatorClient) -> None:
+        """The ledger compares plans by digest, which differs if an earlier release planned the same file."""
+        config, campaign_path = self._config, self._path
+        sections = await list_changed_sections(client, config)
+        outline = await client.get_outline(config.name)
+        submitted = outline.pipelines[0]
+        if not is_same_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent, submitted):
+            sections.append("pipeline")
+        if sections:
+            raise InputError(
+                f"name: {config.name!r} exists with another plan or policy: {campaign_path} differs from "
+                f"campaign {config.name} in [{'], ['.join(sections)}], which cannot change; use another name"
+            )
+        if outline.pipeline.version != submitted.version:
+            self._report_message(
+                f"warning: campaign {config.name} was already submitted, and keeps its updated pipeline "
+                f"version {outline.pipeline.version}; `skyledger pipeline update` changes that"
+            )
