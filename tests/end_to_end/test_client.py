@@ -14,9 +14,10 @@ pytestmark = runs_cluster
 SCENARIO = """
 name = "notebook"
 exposures.synthetic = { count = 1, ra = [20, 21], dec = [0, 1] }
+sky.patch_order = 6
 shares = { lyra = 1 }
 pipeline.synthetic = { rows_per_patch = 10 }
-testbed = { slots_per_worker = 100, store_nodes = 2 }
+testbed = { slots_per_worker = 2, store_nodes = 2 }
 """
 
 

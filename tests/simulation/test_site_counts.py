@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.problems import ProblemKind
@@ -33,6 +34,16 @@ async def test_lone_site_publishes_without_receipts_through_a_failover(cluster):
     assert {record.holders for record in cluster.campaign.records.values()} == {(LYRA,)}
     await asyncio.sleep(40)
     assert (await cluster.operators[LYRA].get_status()).problems == []
+
+
+@simulate_cluster(shares=(1,), policy=Policy(checkpoint_interval_s=5.0), pipeline={"job_seconds": 0.01})
+async def test_lone_site_accepts_a_backlog_of_several_checkpoints(cluster):
+    with mock.patch("skyledger.registry.checkpoints.MAX_TARGET_BLOCKS", 1):
+        await cluster.submit_campaign()
+        await cluster.wait_until(lambda: cluster.campaign.count_accepted_jobs(), "a block is accepted")
+        async with asyncio.timeout(120):
+            while not cluster.campaign.is_complete:
+                await asyncio.sleep(1)
 
 
 @simulate_cluster(shares=(1, 1))

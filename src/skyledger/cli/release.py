@@ -235,7 +235,7 @@ def _format_summary(summary: ReleaseSummary) -> str:
     lines = [
         f"{name}: {jobs}, {summary.excluded_job_count:,} excluded{reused}",
         *(
-            f"{count:,} {stage} jobs ran again, because their first results were no longer stored"
+            f"{count:,} {stage} jobs ran again, because their site had no current first result"
             for stage, count in (summary.rerun_job_counts or {}).items()
         ),
         summary.describe_missing_shards(),

@@ -56,7 +56,8 @@ class Checkpointer:
             min_interval_s=PLANNING_INTERVAL_S,
         )
         context.run_on_events(self._propose_checkpoint, self._handoff_ended, ledger_changed)
-        block_sealed.add_callback(self._skip_handoff)
+        for source in (block_sealed, self._peers.reports_received):
+            source.add_callback(self._skip_handoff)
         context.run_on_events(
             self._declare_holdings, receipt_added, ledger_changed, min_interval_s=HOLDINGS_INTERVAL_S
         )

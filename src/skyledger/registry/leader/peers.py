@@ -54,6 +54,13 @@ class Peers:
             for node in self._context.cluster.list_nodes(site, Role.REGISTRY):
                 self._context.start_task(self._run_polls, site, node)
         self._context.run_on_events(self._commit_silence, self.reports_received)
+        if self._context.cluster.voting_sites == (self._context.site,):
+            self._context.run_on_events(self._emit_tick)
+
+    async def _emit_tick(self) -> float:
+        """Services review their timers on each report, and a lone site may get none."""
+        self.reports_received.emit()
+        return POLL_INTERVAL_S
 
     async def wait_for_first_reports(self) -> None:
         """Wait for the sites that are not logged as silent, for the term's first `PEER_TIMEOUT_S` at most."""
