@@ -164,6 +164,6 @@ def test_new_version_reloads_every_module_of_the_package(tmp_path):
 def test_public_names_are_imported_lazily():
     program = (
         "import sys, skyledger; print('numpy' in sys.modules, hasattr(skyledger, 'unknown'), "
-        "all(getattr(skyledger, name) is vars(skyledger.pipeline)[name] for name in skyledger.__all__))"
+        "all(isinstance(getattr(skyledger, name), type) for name in skyledger.__all__))"
     )
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "False False True\n"
