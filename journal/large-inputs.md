@@ -34,3 +34,17 @@ Streaming gives up the cache and the prefetch, so it starts only where the stage
 Three jobs that each read 2 GB published and verified with a `TMPDIR` of 200 MB.
 
 Not built: commands that use files on site storage in place, and streaming of values under 256 KiB.
+
+## The cost of large outputs
+
+Jobs with outputs of 20, 5 and 20 MB on shared storage cost 7.8 CPU-seconds per GB on a busy machine, against a roofline of 2.1: 2.3 in the job's process, 5.2 in the worker and 0.3 in the stores.
+
+| The worker's samples | Share |
+| --- | --- |
+| Writing the packs | 28% |
+| Joining a pack's values | 14% |
+| Hashing each value | 12% |
+| Hashing each pack of several values | 10% |
+| Receiving from the job's process | 9% |
+
+Nothing was changed. A pack's name is its SHA-256, so dropping the second hash changes the stored format. Uploading from a list of buffers would save the join, a tenth of the total.
