@@ -41,6 +41,7 @@ def _check_version(node: str, cluster_version: int) -> None:
 class Monitor:
     def __init__(self, config: ClusterConfig) -> None:
         members = {site: config.list_nodes(site, Role.REGISTRY) for site in config.sites}
+        self._config = config
         self.registry_disks = {node: RegistryDisk() for nodes in members.values() for node in nodes}
         self.ledger_group = GroupChecker(
             LEDGER_GROUP,
@@ -112,11 +113,17 @@ class Monitor:
                     self.ledger.logged_documents[machine.site, entry.file] = math.inf
             elif isinstance(entry, DocumentsDropped):
                 self.ledger.check_dropped_documents(machine.site, entry.files)
-            self.registry.check_entry(machine, entry, verdict)
+            if self._precedes_incarnation(machine):
+                check_rule(
+                    "R25.3", not isinstance(entry, Completion), "%s preceded its rebuild", machine.site
+                )
+            else:
+                self.registry.check_entry(machine, entry, verdict)
 
     def observe_lease(self, machine: RegistryMachine, campaign: str, lease: Lease) -> None:
         """A lease is judged when it is granted, since its reply may then wait for the front end."""
         view = self.ledger.history[machine.ledger.sequence][campaign]
+        check_rule("R25.3", not self._precedes_incarnation(machine), "%s preceded its rebuild", lease)
         self.registry.check_inputs(machine.site, view, lease.block, lease.inputs)
         check_rule("pause", not (view.is_paused or view.is_closed), "%s was granted", lease)
 
@@ -147,6 +154,11 @@ class Monitor:
             _, first_sequence = self._status_requests.pop(id(event.request), (None, sequence))
             self.view.check_status(event.reply, event.target, first_sequence, sequence, event.started_at)
             self.control.check_status(event.reply, sequence)
+
+    def _precedes_incarnation(self, machine: RegistryMachine) -> bool:
+        """A rebuilt site may first copy a prefix of the ledger in which its blocks have their old epochs."""
+        incarnation = self._config.sites[machine.site].incarnation
+        return machine.ledger.site_modes.get_record(machine.site).incarnation < incarnation
 
     def _check_move(self, command: Reassign, previous: LedgerFacts) -> None:
         self.event_counts[f"{command.reason} move"] += bool(command.moves)
