@@ -145,7 +145,7 @@ Each has a test.
 
 | Case | Decision |
 | --- | --- |
-| A variable points workers to different copies of a script or a data file | An [alias](../src/skyledger/software/aliases.py) for each path that contains a variable's value. Comparing equal base names was rejected: `g/flat.fits` and `r/flat.fits` would conflict in any pool whose pilots have their own variable |
+| A variable points workers to different copies of a script or a data file | An [alias](../src/skyledger/software/aliases.py) for each path that contains a variable's value. Comparing equal base names was rejected: `g/flat.fits` and `r/flat.fits` would conflict in any pool whose pilots have their own variable. Short values were exempt at first, which hid `VERSION=3`. Now a worker's index that equals a detector's number in an undeclared path conflicts, until the variable is unchecked |
 | A job uses another job's external input, through a batch or module state | Opaque, unless the operator lists `other_jobs.external_inputs`. Only once two such jobs have different inputs |
 | A data file in `__pycache__` | Only the file names of Python and Numba are caches now |
 | An extended attribute | A fact, for the user namespace. `ls -l` reads the others |

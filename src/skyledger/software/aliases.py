@@ -19,8 +19,6 @@ Source = TypeVar("Source")
 
 COMPARED_ASPECTS = ("content", "type", "size", "names")
 _HASH_BYTES = 8
-# Such a value, as a worker's index, could equal a detector's number or a band in a path by chance.
-_AMBIGUOUS_VALUE = re.compile(r"\d{0,3}|.", re.DOTALL)
 _MOVABLE_ROOTS = ("{prefix}", "{base_prefix}", "{home}")  # Their labels already are aliases.
 
 
@@ -46,8 +44,7 @@ def _split_value(value: str, context: Context) -> set[str]:
     for part in value.split(":"):
         is_path = part.startswith("/")
         parts.update((os.path.normpath(part), os.path.realpath(part)) if is_path else (part,))
-    labelled_parts = set(map(context.label_path, parts)).difference(_MOVABLE_ROOTS)
-    return {part for part in labelled_parts if not _AMBIGUOUS_VALUE.fullmatch(part)}
+    return set(map(context.label_path, parts)).difference(_MOVABLE_ROOTS, ("", "/", "."))
 
 
 def _replace_part(name: str, part: str, variable: str) -> str | None:
