@@ -31,7 +31,7 @@ class Job(NamedTuple):
     exposures: list[int]  # The indexes of its inputs' pointings.
 
 
-def make_survey_plan(directory, pointings=POINTINGS, margin_arcsec=0):
+def make_survey_plan(directory, pointings=POINTINGS, margin_arcsec=0, cone=None):
     path = directory / "exposures.csv"
     path.write_text(
         "id,ra,dec\n" + "".join(f"{index},{ra},{dec}\n" for index, (ra, dec) in enumerate(pointings))
@@ -45,7 +45,7 @@ def make_survey_plan(directory, pointings=POINTINGS, margin_arcsec=0):
     )
     exposures = ExposuresConfig(str(path), {"id": "id", "ra": "ra", "dec": "dec", "rotation": ""})
     camera = CameraConfig(detector_size_deg=(IMAGE_SIDE_DEG, IMAGE_SIDE_DEG))
-    sky = SkyConfig(ORDER, 7, input_margin_arcsec=margin_arcsec)
+    sky = SkyConfig(ORDER, 7, input_margin_arcsec=margin_arcsec, cone=cone)
     return build_plan(CampaignConfig(NAME, exposures, pipeline, camera, sky))
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skyledger.config.campaign import Policy
+from skyledger.config.campaign import ConeConfig, Policy
 from skyledger.formats.position_samples import decode_sample, encode_sample
 from skyledger.formats.rows_header import MAX_SAMPLED_ROWS
 from skyledger.plan.healpix import compute_cells, compute_centers, compute_positions
@@ -71,6 +71,21 @@ def test_pointing_error_is_refused(survey_plan, table, error_arcsec):
     with pytest.raises(ReleaseRefusedError, match=r"\(patch \d+.*input_margin_arcsec") as refusal:
         asyncio.run(publish_release(campaign))
     assert (refusal.value.is_permanent, campaign.release) == (True, None)
+
+
+@for_both_tables
+def test_rows_outside_the_cone_are_counted(tmp_path, table):
+    plan = make_survey_plan(tmp_path, cone=ConeConfig(*POINTINGS[4], 0.05))
+    list_sources = list_image_sources({}, source_count=300)
+
+    def list_positions(job):
+        return list_sources(job._replace(exposures=plan.exposures.ids[job.exposures].tolist()))
+
+    account = SurveyCampaign(plan, list_positions, table).check_account()
+    patches = compute_cells(*list_sources(Job(0, 0, 0, range(len(POINTINGS)))).T, ORDER)
+    assert account.row_count == np.isin(patches, plan.patches).sum() < len(patches)
+    assert (account.lost_count, account.outside_survey_count > 0) == (0, True)
+    assert_counts_add_up(account)
 
 
 def test_margin_above_the_pointing_error_publishes_every_row(tmp_path):

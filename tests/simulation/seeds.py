@@ -44,6 +44,7 @@ SITE_COUNTS = (3, 3, 3, 4, 5)
 # The last pair exposes any code that still takes a name for a dimension.
 STAGE_NAMES = (("image", "patch"), ("calibrate", "measure"), ("patch", "image"))
 FIRST_GRAPH_SEED = 2_000_000  # From this seed, the pipeline is a random or a named `Graph`.
+FIRST_GRAPH_SUCCESSOR_SEED = 3_000_000  # From this seed, graphs have successors too.
 GRAPH_SITE_COUNTS = (3,) * 8 + (4, 4, 4, 5)
 LIFE_CYCLE_SEEDS = (3, 6, 10)  # By `seed % 16`.
 NAMED_GRAPH_RATE = 0.3
@@ -250,8 +251,9 @@ async def _run_transient_faults(cluster: SimulatedCluster, injector: FaultInject
     # Publication restores missing copies itself, which would hide a failure of the background repair.
     is_publication_deferred = loss_phase != "publication" and random.random() < 0.4
 
+    seed = cluster.settings.seed
     has_successors = (
-        cluster.settings.seed % 32 in SUCCESSOR_SEEDS and cluster.settings.seed < FIRST_GRAPH_SEED
+        seed % 32 in SUCCESSOR_SEEDS and not FIRST_GRAPH_SEED <= seed < FIRST_GRAPH_SUCCESSOR_SEED
     )
     succession = RandomSuccession(cluster) if has_successors else None
 

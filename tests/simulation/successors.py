@@ -28,12 +28,20 @@ logger = logging.getLogger(__name__)
 def build_variant_plan(
     cluster: SimulatedCluster, omitted: Collection[int] = (), image_code: str = "a", patch_code: str = "a"
 ) -> Plan:
-    """Return the plan without the exposures at the indexes `omitted`, and with these stage digests."""
+    """Return the plan without the exposures at the indexes `omitted`, and with these stage digests.
+
+    `image_code` is the first stage's. `patch_code` is that of one later stage, which the seed selects.
+    """
     base = build_small_plan(cluster.settings.plan_seed, stage_graph=cluster.settings.stage_graph)
-    pipeline = replace(
-        base.pipeline,
-        image=replace(base.pipeline.image, code_digest=image_code),
-        patch=replace(base.pipeline.patch, code_digest=patch_code),
+    first, *others = (stage.name for stage in base.graph.stages if not stage.repeats)
+    codes = {first: image_code, others[cluster.settings.seed // 32 % len(others)]: patch_code}
+    pipeline = base.pipeline.replace_stages(
+        {
+            stage.name: replace(
+                base.pipeline.stages[stage.name], code_digest=codes.get(stage.repeats or stage.name, "a")
+            )
+            for stage in base.graph.stages
+        }
     )
     exposures = base.exposures.select_rows(np.delete(np.arange(base.exposure_count), list(omitted)))
     return assemble_plan(exposures, base.camera, SKY, pipeline, base.shards)

@@ -173,7 +173,12 @@ def _draw_phases(summary: PlanSummary) -> Table:
     table = Table.grid(Column(no_wrap=True), Column(overflow="fold"), padding=(0, 2))
     for phase, traffic in enumerate(summary.phases):
         copied_bytes = traffic.barrier_input_bytes + traffic.local_input_bytes + traffic.replica_bytes
-        table.add_row(f"== Phase {phase} ==", f"copies {decimal(copied_bytes)} between sites", style="bold")
+        text = f"copies {decimal(copied_bytes)} between sites"
+        if summary.unsized_outputs:
+            text = (
+                f"{text}, besides unknown sizes" if copied_bytes else "copies an unknown size between sites"
+            )
+        table.add_row(f"== Phase {phase} ==", text, style="bold")
         for name, stage in summary.stages.items():
             if stage.phase == phase:
                 table.add_row(name, _describe_stage(stage))

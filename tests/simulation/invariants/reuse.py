@@ -62,6 +62,15 @@ class ReuseChecker:
             for job in BitMap.deserialize(item.jobs)
         }
 
+    def _list_originals(self, campaign: Any, block: int, row: Row) -> list[Row]:
+        """A second instance may also adopt a row that the first one reused, without its tables' columns."""
+        rows = self._source_rows[campaign.spec.name]
+        originals = rows.get(get_job_key(row, _get_key_prefix(campaign, block)), [])
+        if first := campaign.spec.graph.get_stage(block).repeats:
+            adoptable = rows.get(get_job_key(row, first), [])
+            return originals + [{name: item[name] for name in item if name in row} for item in adoptable]
+        return originals
+
     def check_manifest(self, manifest: Manifest) -> None:
         name, block = manifest.header.campaign, manifest.header.block
         if not any(manifest.read_columns(["reused_from"])[0].to_pylist()):
@@ -72,9 +81,7 @@ class ReuseChecker:
                 continue
             is_excluded = row["outcome"] != "succeeded" or (block, job) in self._carried_exclusions[name]
             check_rule("R17.3", not is_excluded, "%s reused the excluded job %s", name, row)
-            originals = self._source_rows[name].get(
-                get_job_key(row, _get_key_prefix(self._campaigns[name], block)), []
-            )
+            originals = self._list_originals(self._campaigns[name], block, row)
             check_rule("R17.7", _select_provenance(row) in originals, "%s is none of %s", row, originals)
             for output in manifest.header.outputs:
                 if row[f"{output}_size"]:

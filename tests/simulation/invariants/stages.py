@@ -98,7 +98,11 @@ class GraphChecker:
                 check_rule("repeats", is_adopted or is_rerun, "%s has the outputs of %s", label, attempt.key)
 
     def _check_gathered_rows(self, stage: GraphStage) -> None:
-        """R24: each accepted job returned one row of each table."""
+        """R24: each accepted job returned one row of each table. Only an operator may exclude some."""
+        reasons = (
+            job.row["exclusion_reason"] for job in self.jobs[self._gathering_stages[stage.name]].values()
+        )
+        has_exclusion = any(reason and "input" not in reason for reason in reasons)
         jobs = self.jobs[stage.name].values()
         for table in stage.tables:
             expected = Counter(_read_token(stage, job) for job in jobs if job.outputs)
@@ -106,7 +110,8 @@ class GraphChecker:
                 job.outputs.get(table) for job in self.jobs[self._gathering_stages[stage.name]].values()
             )
             tokens = Counter(token for leaf in leaves if leaf for token in _read_table_tokens(leaf))
-            check_rule("R24", tokens == expected, "%s has other rows than its accepted jobs returned", table)
+            is_valid = tokens <= expected if has_exclusion else tokens == expected
+            check_rule("R24", is_valid, "%s has other rows than its accepted jobs returned", table)
 
     def _join_stages(self, reader: GraphStage, source: str) -> dict[InputKey, set[InputKey]]:
         """A job reads those that share its exposure, position and band, as far as both have those."""

@@ -35,7 +35,7 @@ MAX_LISTED_PATCHES = 5
 
 _MATCHED = [Fate.COPIED, Fate.REMEASURED, Fate.DOUBTFUL_MATCH]
 _UNCONFIRMED = [Fate.OMITTED, Fate.DECLINED, Fate.DOUBTFUL]
-_OUTSIDE_SURVEY = [Fate.UNPLANNED, Fate.DISTANT, Fate.OUTSIDE_CONE]
+_OUTSIDE_SURVEY = [Fate.UNPLANNED, Fate.DISTANT]
 _NEAR_UNREAD_IMAGE = [Fate.DOUBTFUL, Fate.DOUBTFUL_MATCH, Fate.UNREAD, Fate.UNPLANNED]
 
 
@@ -90,7 +90,7 @@ class TableVerdict:
             dropped_count=dropped_count,
             matched_count=int(totals[_MATCHED].sum()),
             excluded_count=int(totals[Fate.EXCLUDED]),
-            outside_survey_count=int(totals[_OUTSIDE_SURVEY].sum()),
+            outside_survey_count=int(totals[[*_OUTSIDE_SURVEY, Fate.OUTSIDE_CONE]].sum()),
             unconfirmed_count=int(totals[_UNCONFIRMED].sum()),
             lost_count=int(self._lost_counts.sum() - self._lost_counts[:, Fate.REMOTE].sum()),
             unchecked_count=dropped_count - int(self._counts.sum() - self._counts[:, Fate.REMOTE].sum()),
