@@ -18,7 +18,7 @@ from skyledger.system.errors import InputError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster, run_cluster
 from tests.simulation.graphs import CHAIN, GRAPHS, PATCH, RELEASE, TABLES, Graph, GraphStage
 from tests.simulation.scripting import approve_stages
-from tests.simulation.settings import LYRA, SKY, Settings, build_small_plan, list_overlaps
+from tests.simulation.settings import LYRA, SITES, SKY, Settings, build_small_plan, list_overlaps
 from tests.simulation.successors import submit_plan
 
 pytestmark = pytest.mark.slow
@@ -106,6 +106,13 @@ def test_changed_stage_runs_with_its_readers_alone(name: str, changed_stage: str
     assert estimate.stages[changed_stage].reasons == {
         "the stage differs in parameters": expected[changed_stage]
     }
+
+
+@pytest.mark.parametrize("is_omitted", [True, False])
+def test_site_keeps_its_results_unless_its_share_is_zero(is_omitted: bool) -> None:
+    shares = {LYRA: 1.0} if is_omitted else dict.fromkeys(SITES, 0.0) | {LYRA: 1.0}
+    jobs, _ = run_successor(CHAIN, build_plan(CHAIN), shares=shares)
+    assert (jobs == set()) == is_omitted
 
 
 def test_readers_of_equal_bytes_are_reused() -> None:

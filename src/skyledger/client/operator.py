@@ -216,10 +216,18 @@ class OperatorClient:
         ancestry = ancestry or Ancestry()
         if reuse := ancestry.build_reuse(config, plan):
             check_reuse_declared(ancestry, reuse, plan.pipeline)
-        shares = _select_shares(config.shares, plan.graph, await self.get_status())
+        status = await self.get_status()
+        shares = _select_shares(config.shares, plan.graph, status)
+        unlisted_sites = [
+            name
+            for name, site in status.sites.items()
+            if name not in config.shares
+            and site.worker_count
+            and not (site.drain or site.fenced or site.stale)
+        ]
         contents, owners, succession = await asyncio.gather(
             asyncio.to_thread(encode_plan, plan),
-            asyncio.to_thread(ancestry.assign_blocks, plan, shares),
+            asyncio.to_thread(ancestry.assign_blocks, plan, shares, unlisted_sites),
             asyncio.to_thread(ancestry.build_succession, config, plan),
         )
         spec = CampaignSpec(

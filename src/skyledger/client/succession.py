@@ -95,12 +95,18 @@ class Ancestry:
             },
         )
 
-    def assign_blocks(self, plan: Plan, shares: Mapping[str, float]) -> list[str]:
-        """Return the first owner of each block: a site that has its earlier results, if one has a share."""
+    def assign_blocks(
+        self, plan: Plan, shares: Mapping[str, float], unlisted_sites: Sequence[str] = ()
+    ) -> list[str]:
+        """Return the first owner of each block: a site that has its earlier results, if one has a share.
+
+        `unlisted_sites` are working sites that `[shares]` omits. They keep what rebalancing has given them.
+        """
         graph, owners = plan.graph, assign_blocks(plan.graph, shares)
         if not self.sources:
             return owners
         shares = {site: share for site, share in shares.items() if share > 0}
+        candidates = {*shares, *unlisted_sites}
         earlier: defaultdict[int, list[BlockRecord]] = defaultdict(list)
         for source in self.sources:
             for block, source_block in _pair_blocks(plan, source.expander.plan):
@@ -112,7 +118,9 @@ class Ancestry:
                 sites = [record.owner for record in earlier[block] if record.seal]
             elif earlier[block]:
                 sites.append(earlier[block][0].owner)
-            return next((site for site in sites if site in shares and graph.can_run(block, site)), default)
+            return next(
+                (site for site in sites if site in candidates and graph.can_run(block, site)), default
+            )
 
         def choose_group_owner(block: int, default: str) -> str:
             """The blocks of one shard and phase share an owner, which the earliest stage decides."""
