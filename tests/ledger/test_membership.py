@@ -3,6 +3,7 @@
 import pytest
 
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
+from skyledger.ledger.view import build_status
 from skyledger.protocol.control import AddSite, DrainSite, FenceSite, RebuildSite, ResumeSite, RetireSite
 from skyledger.protocol.ledger import (
     AddHolder,
@@ -14,6 +15,8 @@ from skyledger.protocol.ledger import (
     Receipt,
     Rejoin,
 )
+from skyledger.protocol.sites import AgedReport, SiteReport
+from skyledger.registry.link_backlogs import LinkBacklogs
 from tests.ledger.fixtures import CAMPAIGN, I0, I1, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness, build_seal
 
 EASTFIELD = "eastfield"
@@ -123,3 +126,12 @@ def test_retirement_needs_two_other_holders_in_service_and_is_final(harness):
 def test_owner_of_unaccepted_blocks_cannot_retire(harness):
     harness.commit_action(FenceSite(NORTHMOOR))
     assert "still owns 4 unaccepted" in change_site(harness, RetireSite(NORTHMOOR, 0))
+
+
+def test_view_omits_the_link_of_a_site_that_only_a_peer_knows(harness):
+    links = {LYRA: {"backlog_bytes": 1}, EASTFIELD: {"backlog_bytes": 2}}
+    reports = {site: AgedReport(SiteReport(site, (1, 1)), 0.0) for site in (LYRA, WESTHAVEN)}
+    reports[NORTHMOOR] = AgedReport(SiteReport(NORTHMOOR, (1, 1), inbound_links=links), 0.0)
+    status = build_status(harness.machine.ledger, harness.campaign, reports, LYRA, 0.0)
+    LinkBacklogs().record_status(status, 0.0)
+    assert list(status.sites[NORTHMOOR].inbound_links) == [LYRA]

@@ -51,6 +51,8 @@ def build_status(
     sites = {
         site: _describe_site(ledger, campaign, aged, done_counts[site]) for site, aged in reports.items()
     }
+    for each in sites.values():  # During a rolling restart, a peer's cluster file may have another site.
+        each.inbound_links = {source: item for source, item in each.inbound_links.items() if source in sites}
     header = campaign.header if campaign else CampaignHeader()
     results = campaign.results if campaign else ResultTotals()
     site_reports = [aged.report for aged in reports.values()]
