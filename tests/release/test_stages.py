@@ -267,7 +267,7 @@ def test_server_has_every_stages_tables_and_outputs(stage_campaign, stage_releas
 def test_uses_in_seals_equal_those_in_manifests(stage_campaign, monkeypatch):
     monkeypatch.setattr("skyledger.protocol.release.MAX_REQUEST_USES", 5)
     records = asyncio.run(stage_campaign.get_records())
-    trimmed = trim_records(records)
+    trimmed = asyncio.run(trim_records(records))
     assert sum(len(item.seal.software_uses or ()) for item in trimmed.blocks) == 5
     assert all(item.seal.software_uses is not None for item in records.blocks)
     expected = asyncio.run(scan_uses(None, records, []))  # It reads no store.

@@ -1,5 +1,6 @@
 """Work on a release that is delegated to stores, because it does not fit one machine."""
 
+import asyncio
 from typing import NamedTuple
 
 import msgspec
@@ -10,11 +11,13 @@ from skyledger.net.rpc import Method
 from skyledger.protocol.files import FileRef, Message, Seal
 from skyledger.protocol.operator import CampaignRecords, PublishReply
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.software import NO_WAIVERS, SoftwareUse, Waivers
 from skyledger.specs.pipeline import PipelineSpec
 
 OBJECTS_PER_PATCH = 1 << 32  # object_id is the patch, then the row's index in its leaf.
 MAX_REQUEST_USES = 100_000  # Up to 20 MB. A build reads the manifests of the other blocks instead.
+_TRIMMED_BLOCKS_PER_STEP = 4096
 MAX_KEY = (1 << 64) - 1  # The highest key of an entry in `formats.file_index`.
 
 
@@ -43,10 +46,12 @@ class BuildRequest(Message, frozen=True):
     waivers: Waivers = NO_WAIVERS
 
 
-def trim_records(records: CampaignRecords) -> CampaignRecords:
+async def trim_records(records: CampaignRecords) -> CampaignRecords:
     """Drop what a build can do without, because a `BuildRequest` must fit one message."""
-    blocks, remaining_use_count = [], MAX_REQUEST_USES
+    blocks, remaining_use_count = list[BlockRecord](), MAX_REQUEST_USES
     for record in records.blocks:
+        if len(blocks) % _TRIMMED_BLOCKS_PER_STEP == 0:
+            await asyncio.sleep(0)  # A leader's heartbeats continue. A hung disk may hold all its threads.
         if seal := record.seal:
             remaining_use_count -= len(seal.software_uses or ())
             uses = seal.software_uses if remaining_use_count >= 0 else None

@@ -184,7 +184,7 @@ class Publisher:
         if release := campaign.ledger.header.release:
             return PublishReply(release=release)
         stale_sites = [site for site in self._context.other_sites if not self._peers.is_live(site)]
-        records = await asyncio.to_thread(trim_records, collect_records(campaign))
+        records = await trim_records(collect_records(campaign))
         build_request = BuildRequest(records, stale_sites, request.is_check_only, request.waivers)
         try:
             return await self._context.stores.build_release(build_request)
