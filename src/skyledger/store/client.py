@@ -45,6 +45,7 @@ from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_
 from skyledger.store.reader import RangeReader
 from skyledger.store.routes import is_route_refusal
 from skyledger.store.writer import Upload, write_copies
+from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.deadlines import start_child_task
 from skyledger.system.disk import Buffer
@@ -58,6 +59,7 @@ BUILD_TIMEOUT_S = 1800.0
 # A read of a lost file starts a repair, which hides the loss for a moment. Nodes repeat a failed read anyway.
 IN_FLIGHT_TIMEOUT_S = 10.0
 MAX_COORDINATOR_ATTEMPTS = 8
+AVOIDANCE_S = 30.0
 LOCATION_TO_JOB_SIZE_RATIO = 16
 DOCUMENT_FAN_OUT = 3
 # With more, a worker uses only its front end and that store's partners, except to read inputs.
@@ -79,6 +81,7 @@ class StoreClient:
         self._copy_count = cluster.get_pack_copies(self.site)
         storage_url = cluster.sites[self.site].storage
         self._nearest_holders = [self._peers.own_name] if self._peers.own_name and storage_url else []
+        self._failed_sealers: dict[str, float] = {}
         self._direct: DirectAccess | None = None
         if storage_url and network.identity.role == Role.WORKER:
             check_client_library(storage_url)
@@ -271,10 +274,15 @@ class StoreClient:
         return results
 
     async def seal_block(self, request: SealRequest) -> Seal:
-        """Have a store build the block's manifest and store `pack_copies` copies of it."""
+        """Have a store build the block's manifest and store `pack_copies` copies of it.
+
+        The rows may move in the log during a slow failure, so the same store must not be first again.
+        """
         position = request.ring_position
         key = get_block_key(request.campaign, request.block) if position is None else position
-        return await self._call_first_store(key, SEAL_BLOCK, request, BUILD_TIMEOUT_S, CONTROL_LANE)
+        return await self._call_first_store(
+            key, SEAL_BLOCK, request, BUILD_TIMEOUT_S, CONTROL_LANE, self._failed_sealers
+        )
 
     async def match_block(self, request: MatchRequest, shard: int) -> list[Completion]:
         """Have a store find the block's reusable results. One store expands all blocks of `shard`."""
@@ -303,14 +311,27 @@ class StoreClient:
         request: RequestT,
         timeout_s: float,
         lane: int,
+        failure_times: dict[str, float] | None = None,
     ) -> ReplyT:
-        """Call the first working store for `key`, where equal requests meet."""
+        """Call the first working store for `key`, where equal requests meet.
+
+        `failure_times` records when each store last failed as the first choice. It then goes last for a time.
+        """
+        failure_times = {} if failure_times is None else failure_times
+        avoided = [store for store, time in failure_times.items() if get_time() - time < AVOIDANCE_S]
         tried: list[str] = []
         error = RpcError(ErrorCode.UNAVAILABLE, f"site {self.site} has no store")
-        while len(tried) < MAX_COORDINATOR_ATTEMPTS and (stores := self._peers.choose_targets(key, 1, tried)):
+        while len(tried) < MAX_COORDINATOR_ATTEMPTS and (
+            stores := self._peers.choose_targets(key, 1, tried + avoided)
+            or self._peers.choose_targets(key, 1, tried)
+        ):
             reply = await self._peers.call_store(stores[0], method, request, timeout_s=timeout_s, lane=lane)
             if not isinstance(reply, RpcError):
                 return reply
+            if not tried:
+                if stores[0] in avoided:  # All have failed, so they take turns again.
+                    failure_times.clear()
+                failure_times[stores[0]] = get_time()
             error = reply
             tried += stores
         raise error
