@@ -7,6 +7,7 @@ import pytest
 
 from skyledger.client.sites import SiteChanger
 from skyledger.config.cluster import Role
+from skyledger.deploy.health import check_sites
 from skyledger.node import formation
 from skyledger.protocol.control import FenceSite, RebuildSite
 from skyledger.protocol.ledger import ChangeSite, FormSite
@@ -208,6 +209,7 @@ async def test_counts_keep_a_lost_site_that_is_retired_and_leaves_the_cluster_fi
     await asyncio.sleep(10)
     status = await cluster.operators[LYRA].get_status()
     assert status.sites[EASTGATE].accepted_job_count and not status.problems
+    assert not await check_sites(cluster.config, cluster.operators[LYRA].network)
     assert status.accepted_job_count == status.total_job_count == sum(cluster.plan.graph.job_counts)
 
 

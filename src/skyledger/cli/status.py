@@ -70,7 +70,7 @@ def show_transfers(
         for source, counters in sites[target].inbound_links.items()
     }
     stragglers = sorted((item for status in sites.values() for item in status.slow_transfers), reverse=True)
-    stale_sites = [name for name, status in sites.items() if status.stale]
+    stale_sites = [name for name, each in status.get_members().items() if each.stale]
     caps = {name: status.link_mbit_s for name, status in sites.items()}
     if as_json:
         print_json(

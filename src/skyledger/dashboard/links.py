@@ -27,7 +27,9 @@ class LinkHistory:
         self._samples: dict[tuple[str, str], deque[tuple[float, Link]]] = {}
 
     def update_links(self, status: Status, now: float) -> list[Link]:
-        return [self._update_link(status, *pair, now) for pair in itertools.permutations(status.sites, 2)]
+        return [
+            self._update_link(status, *pair, now) for pair in itertools.permutations(status.get_members(), 2)
+        ]
 
     def _update_link(self, status: Status, source: str, target: str, now: float) -> Link:
         site = status.sites[target]

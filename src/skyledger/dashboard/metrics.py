@@ -80,7 +80,7 @@ def _add_campaign_metrics(create_gauge: Callable[..., Gauge], status: Status) ->
 def _add_site_metrics(create_gauge: Callable[..., Gauge], view: View, status: Status) -> None:
     for name, field, description in _SITE_METRICS:
         gauge = create_gauge(name, description, ["site"])
-        for site, site_status in status.sites.items():
+        for site, site_status in status.get_members().items():
             gauge.labels(site).set(getattr(site_status, field))
     gauge = create_gauge("site_slot_seconds", "Slot-seconds by use", ["site", "use"])
     for site, site_status in status.sites.items():

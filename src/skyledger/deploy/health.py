@@ -84,7 +84,7 @@ async def check_sites(cluster: ClusterConfig, network: Network) -> list[Finding]
         problems = [str(each) for each in status.problem_details if each.kind in DEPLOYMENT_PROBLEM_KINDS]
         if status.stale:
             problems.append("the site's leader has no ledger quorum")
-        elif silent_sites := [name for name, each in status.sites.items() if each.stale]:
+        elif silent_sites := [name for name, each in status.get_members().items() if each.stale]:
             problems.append(f"the site's leader has no recent report of {', '.join(silent_sites)}")
         if (count := status.sites[site].store_count) < len(cluster.sites[site].stores):
             problems.append(

@@ -87,6 +87,7 @@ def list_uncounted_sites(campaign: Campaign, sites: Mapping[str, SiteStatus]) ->
 def describe_shortage(
     campaign: Campaign, reports: Reports, sites: Mapping[str, SiteStatus]
 ) -> Iterator[Problem]:
+    sites = {name: site for name, site in sites.items() if site.membership == "member"}
     excluded = list_uncounted_sites(campaign, sites)
     if not (blocks := find_underreplicated_blocks(campaign, excluded, reports)):
         return
@@ -97,6 +98,8 @@ def describe_shortage(
         or blocks.intersect(_get_missing_blocks(campaign, reports, name))
         or (_has_too_few_stores(reports[name]) and blocks - campaign.held_blocks[name])
     ]
+    if not (outage_count := len(outages)):  # A rebuilt site is in service before its copies are restored.
+        outages = [_Outage("a site has lost its copies", "check the sites' stores and links")]
     remedy = " and ".join(outage.remedy for outage in outages)
     awaits_fence = any(not (sites[name].fenced or sites[name].drain) for name in excluded)
     unavailable_blocks = find_unavailable_blocks(campaign, excluded, reports)
@@ -109,7 +112,7 @@ def describe_shortage(
         remedy += f"; {len(unavailable_blocks):,} of the blocks are at no available site"
         remedy += ", and may need a backup" if may_be_lost else ""
     elif (
-        len(sites) - len(outages) >= campaign.spec.required_site_count
+        len(sites) - outage_count >= campaign.spec.required_site_count
         and not awaits_fence
         and _can_take_copies(campaign, blocks, sites)
     ):

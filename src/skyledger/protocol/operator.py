@@ -166,6 +166,10 @@ class Status(msgspec.Struct, kw_only=True):
         routes = [end.routes[peer] for end, peer in ends if not end.stale and peer in end.routes]
         return max(routes, key=get_args(Route).index, default=None)
 
+    def get_members(self) -> dict[str, SiteStatus]:
+        """Omit the sites that are expected to be silent."""
+        return {name: site for name, site in self.sites.items() if site.membership == "member"}
+
     def list_writable_sites(self) -> list[str]:
         return [name for name, site in self.sites.items() if site.has_enough_stores and not site.stale]
 

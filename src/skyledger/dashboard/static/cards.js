@@ -75,6 +75,7 @@ function getDoneCount(status, name) {
 
 function createBadges(status, name) {
   const site = status.sites[name];
+  if (site.membership !== "member") return [createElement("span", "badge muted", site.membership)];
   const badges = [
     [site.stale, "warning", `stale for ${formatDuration(site.age_s)}`],
     [status.stale && name === status.observer, "warning", "no ledger quorum"],

@@ -46,7 +46,7 @@ function listNotes({ site, error, status }) {
     return [["warning", `${site} has no ledger quorum. Global figures are frozen; its own progress is current.`]];
   }
   return Object.entries(status.sites)
-    .filter(([, { stale }]) => stale)
+    .filter(([, { stale, membership }]) => stale && membership === "member")
     .map(([name, { age_s: age, fenced }]) => {
       const suffix = fenced ? " It is fenced: the other sites take over its unaccepted blocks." : "";
       return ["warning", `${name} has been silent for ${formatDuration(age)}, so its figures are stale.${suffix}`];
