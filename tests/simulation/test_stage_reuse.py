@@ -3,6 +3,7 @@
 import dataclasses
 from collections import Counter
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -190,3 +191,11 @@ def test_exclusion_in_a_renamed_stage_is_refused() -> None:
     renamed = Graph((*CHAIN.stages[:-1], dataclasses.replace(CHAIN.stages[-1], name="photometry")))
     with pytest.raises(InputError, match=r"(?s)in another stage.*stage force of source"):
         run_successor(CHAIN, build_plan(renamed), excluded_stage="force")
+
+
+@mock.patch("skyledger.client.reuse_estimate.MAX_EXAMINED_JOBS", 2 * EXPOSURE_COUNT)
+def test_sampled_estimate_does_not_promise_to_reuse_the_fit() -> None:
+    jobs, estimate = run_successor(RELEASE, build_plan(RELEASE))
+    assert (jobs, estimate.sampled_fraction, count_predicted_runs(estimate)) == (set(), 0.5, {})
+    reused = [name for name, item in estimate.stages.items() if item.reused_job_count == item.job_count]
+    assert (reused, estimate.stages["fit"].unverified_job_count) == (["calibrate", "summarize"], 1)
