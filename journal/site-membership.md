@@ -43,3 +43,10 @@ adding stores already needs the same rolling restart. `site add` refuses while a
 
 Two sites with a third, registry-only voter were not built. The fence timer needs a third site's reports, and nothing can be accepted
 while one of two storing sites is away, so that voter would only keep operators' commands working.
+
+## Later findings
+
+- A lone site's services waited for other sites' reports, so a backlog of several checkpoints stalled. It now has a timer instead.
+- The first split of a seven-stage plan with 15M jobs takes 0.04 to 0.07 s for 3 to 16 sites, and overloads none by over 2.7%.
+- In a simulation of ten sites, four gave work to the same recipient within a second, which then owned 77 of 212 jobs. Each owner
+  assumes that it alone fills the recipient's spare capacity. The cost in makespan is not measured.

@@ -7,7 +7,7 @@ import pytest
 from skyledger.config.cluster import Role
 from skyledger.net import transport
 from skyledger.net.channel import BACKOFF_RANGE_S
-from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Identity, RpcError
 from skyledger.net.stream import WRITE_BYTES
 from skyledger.system.clock import get_time
 from skyledger.system.errors import SkyledgerError
@@ -85,6 +85,9 @@ async def test_stopped_target_fails_fast_and_is_reached_after_its_restart(harnes
     with expect_error(ErrorCode.UNREACHABLE, "Errno|502"):
         await client.start_call("a-store-0")
     await harness.start_process("a-store-0")
+    # A refused dial to another site keeps retrying, and calls fail at once until its handshake has finished.
+    channel = client.network._channels["a-store-0", CONTROL_LANE]
+    await wait_until(lambda: channel.connection or not channel._dials)
     await asyncio.sleep(BACKOFF_RANGE_S[1] + 0.01)
     await client.check_echo("a-store-0")
 
