@@ -32,6 +32,12 @@ Unmatched sources outside the patch are counted, but not looked for. Their own p
 With these fields a seven-stage year's records (88,283 blocks) are 34 MB, and four uses in each seal would exceed the 64 MiB of a request. A build's request therefore omits usage, and all uses beyond 100,000.
 The building store's own work on those records takes 2.8 CPU-seconds.
 
+A task spends most of its 0.5 to 1 s on round trips, and four passes shared each store's two slots, so twelve stores ran them in several waves. Tasks now grow until each store has one, and indexing has its own slots.
+With 24,717 patches, four sites 150 ms apart, two outages and six cores of a busy machine, the time from the last acceptance to the release fell from 4.3 to 3.4 s (one run each).
+Of the 3.4 s, the passes take 2.3, copying the documents to the other sites 0.5, and the commit 0.2. Rereading ends 0.7 s before the build. `flood.toml` took 3.8 s on eight such cores, before this step.
+
+A wrong step: trimming the request in a thread made a leader with a hung disk wait for ever, because its executor was full. It now yields on the event loop.
+
 ## Verification
 
 One task still stands for a shard, and checks the blocks of all stages there, so that they share the shard's expansion. An exposure block reads detector blocks of a dozen shards:

@@ -1,5 +1,12 @@
+from types import SimpleNamespace
+
+import pytest
+
 from skyledger.net.health import MAX_BACKOFF_S
+from skyledger.protocol.release import AcceptedBlock
+from skyledger.release.fanout import split_blocks
 from skyledger.release.task_queue import MAX_FAILURES, TaskQueue
+from tests.release.campaigns import SITES, FakeStores
 
 STORES = {"lyra": ["lyra-0", "lyra-1"], "westhaven": ["westhaven-0", "westhaven-1"]}
 
@@ -45,3 +52,10 @@ def test_holder_that_has_failed_is_avoided_while_another_store_is_idle():
     (attempt,) = queue.start_attempts(0)
     queue.record_failure(attempt, 2)
     assert [attempt.store for attempt in queue.start_attempts(2 + MAX_BACKOFF_S)] == ["lyra-1"]
+
+
+@pytest.mark.parametrize(("block_count", "expected_size"), [(12, 4), (48, 8), (600, 16)])
+def test_tasks_grow_until_each_store_has_one(block_count, expected_size):
+    seal = SimpleNamespace(manifest=SimpleNamespace(size=1))
+    blocks = [AcceptedBlock(block, seal, SITES[:2]) for block in range(block_count)]
+    assert max(map(len, split_blocks(FakeStores(), blocks, 4, 16))) == expected_size  # It has six stores.

@@ -3,15 +3,18 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Generic
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.release import AcceptedBlock
+from skyledger.release.accepted import BATCH_BYTES, group_by_holders
 from skyledger.release.task_queue import Attempt, TaskQueue
 from skyledger.store.client import StoreClient
+from skyledger.store.concurrency import split_batches
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
@@ -25,6 +28,19 @@ class StoreTask(Generic[RequestT]):
     request: RequestT
     block: AcceptedBlock  # The task runs at one of its holders, if possible on a store with its manifest.
     cost: int  # Positive, and proportional to the expected duration.
+
+
+def split_blocks(
+    stores: StoreClient, blocks: Sequence[AcceptedBlock], min_count: int, max_count: int
+) -> Iterator[list[AcceptedBlock]]:
+    """Yield runs of `blocks` with equal holders and up to `BATCH_BYTES` of manifests.
+
+    A task mostly waits for round trips, so runs grow from `min_count` blocks until each store has one.
+    """
+    store_count = sum(len(site.stores) for site in stores.cluster.sites.values())
+    min_weight = BATCH_BYTES // min(max_count, max(min_count, math.ceil(len(blocks) / store_count)))
+    for group in group_by_holders(blocks):
+        yield from split_batches(group, BATCH_BYTES, lambda item: max(item.seal.manifest.size, min_weight))
 
 
 async def run_store_tasks(

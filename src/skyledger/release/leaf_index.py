@@ -18,17 +18,17 @@ from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.release import INDEX_LEAVES, AcceptedBlock, LeafIndex, SchemaSample
-from skyledger.release.accepted import BATCH_BYTES, group_by_holders, list_accepted_blocks, read_manifests
+from skyledger.release.accepted import list_accepted_blocks, read_manifests
 from skyledger.release.collection.model import LEAF_DTYPE
-from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.release.fanout import StoreTask, run_store_tasks, split_blocks
 from skyledger.specs.stages import Stage
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import gather_results
 from skyledger.system.disk import Buffer
 
 INDEX_TIMEOUT_S = 120.0
-MAX_TASK_BLOCKS = 48  # Balances the connections that the operator opens against those that each store opens.
+MAX_TASK_BLOCKS = 256
+MIN_TASK_BLOCKS = 48  # Balances the connections that the operator opens against those that each store opens.
 
 
 class _SampleLeaf(NamedTuple):
@@ -74,8 +74,7 @@ async def scan_manifests(
     blocks = sorted(blocks, key=lambda accepted: accepted.seal.manifest.ring_position or 0)
     tasks = [
         StoreTask(batch, batch[len(batch) // 2], len(batch))
-        for group in group_by_holders(blocks)
-        for batch in split_batches(group, BATCH_BYTES, _get_block_weight)
+        for batch in split_blocks(stores, blocks, MIN_TASK_BLOCKS, MAX_TASK_BLOCKS)
     ]
     replies: list[ReplyT] = []
     await run_store_tasks(
@@ -194,7 +193,3 @@ async def _read_schemas(
             samples.setdefault(columns, SchemaSample(schema.serialize().to_pybytes(), leaf.patch))
             known_columns.update(renamed_columns)
     return list(samples.values())
-
-
-def _get_block_weight(accepted: AcceptedBlock) -> int:
-    return max(accepted.seal.manifest.size, BATCH_BYTES // MAX_TASK_BLOCKS)

@@ -56,6 +56,7 @@ class ReleaseService:
         self._stores = stores
         self._check_routes = check_routes
         self._task_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)
+        self._index_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)  # A build also compares rows meanwhile.
         self._build_lock = asyncio.Lock()  # A build awaits tasks on this store, so it takes no slot.
         self._comparison = RunningComparison(stores)
         self._plan_lock = asyncio.Lock()
@@ -84,7 +85,7 @@ class ReleaseService:
             return await build_release(self._stores, request)
 
     async def _index_leaves(self, _caller: Identity, blocks: list[AcceptedBlock]) -> dict[str, LeafIndex]:
-        async with self._task_slots:
+        async with self._index_slots:
             return await index_leaves(self._stores, blocks)
 
     async def _find_credentials(self, _caller: Identity, blocks: list[AcceptedBlock]) -> dict[int, str]:

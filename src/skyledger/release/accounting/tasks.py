@@ -13,25 +13,24 @@ from skyledger.plan.healpix import compute_cell_radius_deg
 from skyledger.plan.plan import Plan
 from skyledger.protocol.release import (
     COMPARE_ROWS,
-    AcceptedBlock,
     BuildRequest,
     RowComparison,
     RowComparisonRequest,
 )
 from skyledger.protocol.row_accounts import RowAccount
-from skyledger.release.accepted import BATCH_BYTES, group_by_holders, list_accepted_blocks
+from skyledger.release.accepted import list_accepted_blocks
 from skyledger.release.accounting.model import MAX_POINTING_ERROR_DEG
 from skyledger.release.accounting.totals import SealedTotals, TableResult, has_excluded_reader
 from skyledger.release.accounting.verdict import TableVerdict
-from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.release.fanout import StoreTask, run_store_tasks, split_blocks
 from skyledger.specs.pipeline import UNLOCATED_SUFFIX
 from skyledger.specs.stages import Dimension, Stage
 from skyledger.store.client import BUILD_TIMEOUT_S, StoreClient
-from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import ReleaseRefusedError
 
-MAX_TASK_SHARDS = 16
+MIN_TASK_SHARDS = 16
+MAX_TASK_SHARDS = 128
 MIN_NEARBY_SHARDS = 64  # A task may read this many shards, and all that its jobs' images can reach.
 
 _NEXT_STEP = (
@@ -65,7 +64,7 @@ async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Pla
         await run_store_tasks(
             stores,
             COMPARE_ROWS,
-            await asyncio.to_thread(lambda: list(_build_tasks(request, plan, stage, tuple(tables)))),
+            await asyncio.to_thread(lambda: list(_build_tasks(stores, request, plan, stage, tuple(tables)))),
             lambda _, reply: replies.append(reply),
             stale_sites=request.stale_sites,
             timeout_s=BUILD_TIMEOUT_S,
@@ -91,7 +90,7 @@ async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Pla
 
 
 def _build_tasks(
-    request: BuildRequest, plan: Plan, stage: Stage, tables: tuple[str, ...]
+    stores: StoreClient, request: BuildRequest, plan: Plan, stage: Stage, tables: tuple[str, ...]
 ) -> Iterator[StoreTask[RowComparisonRequest]]:
     graph = plan.graph
     stage_blocks = graph.stage_blocks[stage.name]
@@ -101,26 +100,17 @@ def _build_tasks(
     reach_deg = plan.camera.detector_diameter_deg + 2 * compute_cell_radius_deg(plan.patch_order)
     reach = math.radians(reach_deg + MAX_POINTING_ERROR_DEG)
     # Consecutive shards are compact on the sky, so those of one task share most of their neighbours.
-    for group in group_by_holders(blocks):
-        for batch in split_batches(group, BATCH_BYTES, _get_block_weight):
-            shards = [item.block - stage_blocks.start for item in batch]
-            separations = np.arccos((centers[shards] @ centers.T).clip(-1, 1))
-            gaps = (separations - radii[shards, None] - radii).min(axis=0)
-            nearby = np.union1d(
-                np.flatnonzero(gaps <= reach), gaps.argsort(kind="stable")[:MIN_NEARBY_SHARDS]
-            )
-            comparison = RowComparisonRequest(
-                plan=request.records.spec.plan,
-                patch_order=plan.patch_order,
-                tables=tables,
-                blocks=[blocks[shard] for shard in nearby],
-                cells=list(map(plan.shards.get_cell, nearby)),
-                compared_indexes=nearby.searchsorted(shards).tolist(),
-            )
-            yield StoreTask(
-                comparison, batch[len(batch) // 2], sum(item.seal.manifest.size for item in batch)
-            )
-
-
-def _get_block_weight(accepted: AcceptedBlock) -> int:
-    return max(accepted.seal.manifest.size, BATCH_BYTES // MAX_TASK_SHARDS)
+    for batch in split_blocks(stores, blocks, MIN_TASK_SHARDS, MAX_TASK_SHARDS):
+        shards = [item.block - stage_blocks.start for item in batch]
+        separations = np.arccos((centers[shards] @ centers.T).clip(-1, 1))
+        gaps = (separations - radii[shards, None] - radii).min(axis=0)
+        nearby = np.union1d(np.flatnonzero(gaps <= reach), gaps.argsort(kind="stable")[:MIN_NEARBY_SHARDS])
+        comparison = RowComparisonRequest(
+            plan=request.records.spec.plan,
+            patch_order=plan.patch_order,
+            tables=tables,
+            blocks=[blocks[shard] for shard in nearby],
+            cells=list(map(plan.shards.get_cell, nearby)),
+            compared_indexes=nearby.searchsorted(shards).tolist(),
+        )
+        yield StoreTask(comparison, batch[len(batch) // 2], sum(item.seal.manifest.size for item in batch))
