@@ -125,6 +125,7 @@ def test_mutation_is_detected(mutation: str, rule: str, run_scenario: Callable[[
 
 
 @pytest.mark.slow
+@test_overload.pytestmark
 def test_missing_backpressure_is_detected() -> None:
     with apply_mutations("no_r15_backpressure"), pytest.raises(ViolationError, match=r"^R15:"):
         test_overload.test_overload_causes_no_collapse(Bottleneck.STORES)

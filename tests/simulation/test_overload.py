@@ -18,6 +18,9 @@ from tests.simulation.overload import (
 )
 from tests.simulation.settings import LYRA
 
+# An overload takes minutes of CPU time. Its limits are in virtual time, so this one only catches a hang.
+pytestmark = pytest.mark.timeout(1200)
+
 
 @pytest.mark.slow
 @pytest.mark.parametrize("bottleneck", Bottleneck)
