@@ -137,6 +137,11 @@ class FaultInjector:
         ):
             del self._weights[fault]
 
+    def omit_links(self) -> None:
+        """For a lone site."""
+        for fault in (self.isolate_site, self.cut_link, self.limit_link):
+            del self._weights[fault]
+
     async def inject_faults(self, fault_count: int, window_s: float) -> None:
         """Start `fault_count` faults within about `window_s`, and return once all are undone."""
         async with asyncio.TaskGroup() as tasks:

@@ -47,6 +47,7 @@ FIRST_GRAPH_SEED = 2_000_000  # From this seed, the pipeline is a random or a na
 FIRST_GRAPH_SUCCESSOR_SEED = 3_000_000  # From this seed, graphs have successors too.
 GRAPH_SITE_COUNTS = (3,) * 8 + (4, 4, 4, 5)
 LIFE_CYCLE_SEEDS = (3, 6, 10)  # By `seed % 16`.
+ONE_VOTER_SEEDS = (1, 12, 21)  # By `seed % 32`.
 NAMED_GRAPH_RATE = 0.3
 OVERLOAD_INTERVAL = 61  # A fleet's overload takes as much CPU time as 20 other seeds.
 
@@ -56,6 +57,7 @@ class Profile(enum.Enum):
     PERMANENT = enum.auto()  # A minority of each site, and one site or link, never return.
     MINORITY = enum.auto()  # Only minority crashes, which must not revoke anything.
     LIFE_CYCLE = enum.auto()  # During faults that end, a site is lost and replaced, and another is added.
+    ONE_VOTER = enum.auto()  # Faults that end, in a cluster of one or two sites.
     OVERLOAD = enum.auto()  # A fleet overloads one site, which must recover. Nothing is published.
 
 
@@ -64,6 +66,8 @@ def get_profile(seed: int) -> Profile:
         return Profile.OVERLOAD
     if seed >= FIRST_GRAPH_SEED and seed % 16 in LIFE_CYCLE_SEEDS:
         return Profile.LIFE_CYCLE
+    if seed >= FIRST_GRAPH_SEED and seed % 32 in ONE_VOTER_SEEDS:
+        return Profile.ONE_VOTER
     return {8: Profile.PERMANENT, 9: Profile.MINORITY}.get(seed % 16, Profile.TRANSIENT)
 
 
@@ -141,11 +145,15 @@ def _draw_graph_settings(settings: Settings) -> Settings:
     site_counts = (3, 4, 4, 5) if get_profile(settings.seed) is Profile.LIFE_CYCLE else GRAPH_SITE_COUNTS
     further_shares = random.choices((0, 0.2, 1), k=random.choice(site_counts) - len(SITES))
     graph = random.choice(list(GRAPHS.values())) if random.random() < NAMED_GRAPH_RATE else draw_graph(random)
+    shares = (*settings.shares, *(share * max(settings.shares) for share in further_shares))
+    if get_profile(settings.seed) is Profile.ONE_VOTER:
+        shares = shares[: random.choice((1, 2))]
     return replace(
         settings,
         max_joined_bytes=Random(f"joined-{settings.seed}").choice((0, 100, 1 << 16)),
         stage_graph=graph,
-        shares=(*settings.shares, *(share * max(settings.shares) for share in further_shares)),
+        shares=shares,
+        storage_sites=tuple(site for site in settings.storage_sites if site in SITES[: len(shares)]),
         registry_count=3,
         store_count=min(settings.store_count, 3),
         slot_count=4 * settings.slot_count,
@@ -173,6 +181,7 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
         Profile.TRANSIENT: _run_transient_faults,
         Profile.PERMANENT: _run_permanent_faults,
         Profile.MINORITY: _run_minority_crashes,
+        Profile.ONE_VOTER: _run_one_voter_faults,
         Profile.LIFE_CYCLE: _run_life_cycle,
     }[get_profile(cluster.settings.seed)]
     if any(stage.needs_approval for stage in cluster.plan.graph.stages):
@@ -232,6 +241,15 @@ async def _run_life_cycle(cluster: SimulatedCluster, injector: FaultInjector, ra
         injector.inject_faults(random.randint(0, 10), 2 * CAMPAIGN_WINDOW_S),
     )
     await life_cycle.destroy_second_site()
+
+
+async def _run_one_voter_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
+    if len(cluster.settings.sites) == 1:
+        injector.omit_links()
+    await asyncio.gather(
+        cluster.submit_campaign(site=random.choice(cluster.settings.sites)),
+        injector.inject_faults(random.randint(3, 14), CAMPAIGN_WINDOW_S),
+    )
 
 
 async def _run_permanent_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:

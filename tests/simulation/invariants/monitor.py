@@ -56,7 +56,7 @@ class Monitor:
         self.ledger = LedgerChecker(self.files)
         self.registry = RegistryChecker(self.files, self.ledger, self.files.pack_copies)
         self.spool = SpoolChecker(self.registry_disks, self.ledger)
-        self.view = ViewChecker(self.ledger, self.registry)
+        self.view = ViewChecker(self.ledger, self.registry, config.voting_sites)
         self.control = ControlChecker(self.files, self.ledger, self.registry)
         # LOSS is legitimate only after a fault beyond the budget.
         self.allowed_moves = {MoveReason.REBALANCE, MoveReason.FENCE, MoveReason.STALL}

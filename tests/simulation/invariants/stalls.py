@@ -77,7 +77,7 @@ class StallChecker:
 
     def _find_causes(self, status: Status) -> Iterator[tuple[str, ProblemKind]]:
         isolated_sites = self._fabric.topology.isolated_sites
-        if status.observer in isolated_sites:
+        if status.observer in isolated_sites and self._fabric.cluster.voting_sites != (status.observer,):
             yield status.observer, ProblemKind.NO_QUORUM
         for name, site in status.sites.items():
             if site.fenced or site.paused or site.done_job_count == site.owned_job_count:

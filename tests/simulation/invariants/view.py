@@ -14,13 +14,16 @@ MAX_UNMARKED_SILENCE_S = 2.5
 
 
 class ViewChecker:
-    def __init__(self, ledger: LedgerChecker, registry: RegistryChecker) -> None:
+    def __init__(
+        self, ledger: LedgerChecker, registry: RegistryChecker, voting_sites: tuple[str, ...]
+    ) -> None:
         self.silent_since: dict[str, float] = {}  # Sites that are isolated or destroyed.
         self.states: set[str] = set()
         self.may_be_blocked: Callable[[Status], bool] = lambda _status: True
         self.measure_clock_advance: Callable[[str, float, float], float] = lambda _, start, end: end - start
         self._ledger = ledger
         self._registry = registry
+        self._voting_sites = voting_sites
         # By observer and campaign, then by node and accepted count: the time of the first such reply.
         self._reply_times: defaultdict[tuple[str, str], dict[tuple[str, int], float]] = defaultdict(dict)
 
@@ -41,6 +44,8 @@ class ViewChecker:
         if state == "blocked":
             check_rule("P4", self.may_be_blocked(status), "blocked by %s", status.problems)
         for site, start in self.silent_since.items():
+            if self._voting_sites == (site,) == (status.observer,):  # It is the ledger's quorum by itself.
+                continue
             # A node cannot measure the time for which its clock was stopped.
             if self.measure_clock_advance(node, start, started_at) > MAX_UNMARKED_SILENCE_S:
                 is_stale = status.stale if site == status.observer else status.sites[site].stale
