@@ -52,3 +52,13 @@ and its child imported everything once more. With several slots, the server also
 Later stages of a module now start without any import of a library. A one-slot worker pays for pandas even if no job needs it.
 
 Not built: sharing a server's observation within a machine, so that later workers check its facts and import without a tracer. It would save about 4 of the 9.3 CPU-s.
+
+Three alternating runs on a contended host with 32 cores, all verified. The small campaign has 262 empty jobs in two stages, whose module imports astropy, and three one-slot workers.
+
+| Commit | Small campaign, s | Its workers' CPU-s | `flood.toml`, jobs/s | Its workers' CPU-s | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- |
+| 673fd7c | 12.9, 10.9, 9.7 | 29, 19, 17 | 142,581, 168,485, 172,360 | 814, 735, 655 | 678, 321, 139 |
+| a0db7820 | 24.2, 20.7, 20.8 | 52, 47, 47 | 209,281, 150,654, 156,247 | 750, 881, 838 | 84, 380, 285 |
+
+The small campaign still takes twice as long. Besides the traced import, each job's fork and exit cost about 25 ms, of which 21 are in the kernel; its tracer and its worker take 4 ms each.
+I guessed that forks repeat lazy imports, but an image job had none, and a patch job one small module. A profile of a tenth of the flood showed no software check: its stages have no observer.
