@@ -42,3 +42,16 @@ Reading from the stores while the job runs would hide the fetch. That exists onl
 
 Each function's import costs a child process, so only the first stage is loaded at the start. It still exposes a broken installation before any lease.
 Stages with `in_worker` load then too, because a worker imports user code only once.
+
+## Exposure jobs
+
+One exposure block of about 300 jobs has 58,000 inputs. Its worker spends 0.4 s (0.2 to 1.3) on expanding them, 0.03 s on locating and 0.15 s on verifying and spooling.
+An input's job number is its rank in its detector block, so the expansion projects all 0.9M images of the source blocks.
+
+I guessed that short leases made several workers repeat this, and sized exposure leases like patch leases. With 9,000 exposures on six workers, the stage took about 55 CPU-seconds either way, so that change was dropped.
+The manifests already have each row's exposure. A store could select rows by it and save the expansion, but that changes the protocol.
+
+## A burst of catalogs
+
+With `in_worker`, each call encodes its tables in the worker's thread pool, whose queue also holds the building of completions. In a burst of 5,000 patch jobs, other results trickled out for 15 s.
+At most two calls now encode at once. With five workers of 5,000 slots, the trickle is gone, and the last job ended at about 180 s instead of 188 s, in one run each on a busy machine.

@@ -13,7 +13,7 @@ from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
 from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.observers import StageObserver
 from skyledger.worker.processes import in_worker
-from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, FakeSite, build_one_shard_plan
+from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, FakeSite, build_one_shard_plan, wait_until
 from tests.worker.test_isolation import run_jobs
 
 SOURCE = """
@@ -59,6 +59,32 @@ def test_reading_inputs_keeps_a_job_in_a_worker_that_has_not_used_tmpdir(monkeyp
     site = FakeSite(build_one_shard_plan(image_seconds=0.001, patch_seconds=0.001))
     uvloop.run(run_campaign())
     assert "in_worker" not in "".join(caplog.messages)
+
+
+def test_burst_of_catalogs_leaves_threads_for_other_work(monkeypatch):
+    async def run_in_thread(function, *arguments, **options):
+        if getattr(function, "__name__", "") != "_convert_yield":
+            return await to_thread(function, *arguments, **options)
+        encoding_counts.append(encoding_counts[-1] + 1)
+        try:
+            await asyncio.sleep(0.02)
+            return await to_thread(function, *arguments)
+        finally:
+            encoding_counts.append(encoding_counts[-1] - 1)
+
+    async def run_campaign():
+        async with site.start_worker(200):
+            await site.run_block(IMAGE_BLOCK)
+            for job in range(20):
+                site.grant_lease(PATCH_BLOCK, [job])
+            await wait_until(lambda: len(site.list_done_jobs(PATCH_BLOCK)) == 20)
+
+    to_thread, encoding_counts = asyncio.to_thread, [0]
+    monkeypatch.setattr(asyncio, "to_thread", run_in_thread)
+    monkeypatch.setattr(in_worker, "has_child_variables", lambda: False)
+    site = FakeSite(build_one_shard_plan(image_seconds=0.001, patch_seconds=0.001))
+    uvloop.run(run_campaign())
+    assert 1 <= max(encoding_counts) <= in_worker.MAX_CONCURRENT_ENCODINGS
 
 
 @pytest.mark.slow

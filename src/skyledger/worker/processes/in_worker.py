@@ -16,6 +16,7 @@ from contextvars import ContextVar
 from functools import cache, partial
 from typing import Any
 
+from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.pipeline.loader import FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import SYNTHETIC_MODULE
@@ -26,6 +27,8 @@ from skyledger.worker.results import Results
 
 logger = logging.getLogger(__name__)
 
+# Encoding tables shares the worker's threads with reports and inputs, which must not queue behind a burst.
+MAX_CONCURRENT_ENCODINGS = 2
 _READ_ONLY_DIRECTORY = "/proc"  # Not even root, or compiled code, can create a file there.
 _CHILD_VARIABLE_PREFIXES = ("AWS_ACCESS_KEY", "AWS_SECRET", "AWS_SESSION_TOKEN", JOB_VARIABLE_PREFIX)
 _PROCESS_EVENTS = {"subprocess.Popen", "os.exec", "os.fork", "os.forkpty", "os.posix_spawn", "os.system"}
@@ -46,6 +49,7 @@ class LoopGuard:
         self._is_enabled = is_enabled and not has_child_variables()
         self._refused_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
         self._previous_directory: str | None = None
+        self.encoding_limit = asyncio.Semaphore(MAX_CONCURRENT_ENCODINGS)
 
     def close(self) -> None:
         if self._previous_directory:
@@ -92,6 +96,12 @@ class InWorkerCall(FunctionCall):
     def refuse_call(self, reason: str) -> None:
         self._is_refused = True
         self._guard.refuse_stage(self.group, reason)
+
+    async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
+        config = self.group.stage.config
+        has_tables = config.tables or CATALOG_OUTPUT in config.outputs
+        async with self._guard.encoding_limit if has_tables else contextlib.nullcontext():
+            return await super()._run_conversion(convert, *arguments)
 
     def _report_error(self, error: BaseException) -> None:
         """The read-only directory may have caused `error`, so only its repetition in a child counts."""
