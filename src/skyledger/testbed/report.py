@@ -114,7 +114,7 @@ class Report(msgspec.Struct, kw_only=True):
 
     def record_resources(self, testbed: Testbed) -> None:
         """Call this after the testbed has stopped: a process's CPU time is known once it has exited."""
-        processes = {"link": [link.process for link in testbed.links]}
+        processes = {"link": [link.process for link in testbed.links]} if testbed.links else {}
         for node in testbed.nodes:
             processes.setdefault(node.role.value, []).append(node.process)
         for role, group in processes.items():
