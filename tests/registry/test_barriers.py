@@ -142,3 +142,17 @@ def test_worker_gets_only_its_stages_and_a_stage_without_a_worker_is_a_problem()
     accept_stages(site, "fit")
     assert site.poll_work("b", 1, stages=("fit",)) == []
     assert list_leased_stages(site.poll_work("a", 8, stages=("reprocess", "coadd"))) == ["reprocess"]
+
+
+@pytest.mark.parametrize(("slot_count", "is_shared"), [(100, False), (5000, True)])
+def test_large_workers_share_a_burst_of_exposure_jobs_and_take_turns(slot_count, is_shared):
+    site = build_site()
+    accept_blocks(site, BLOCKS["calibrate"])
+    site.scheduler.queue.withhold_blocks(frozenset(BLOCKS["summarize"]))
+    for name in "ab":
+        assert site.poll_work(name, slot_count) == []
+    site.scheduler.queue.withhold_blocks(frozenset())
+    assert site.poll_work("b", slot_count)
+    next_worker = min(site.leases.workers.values(), key=lambda worker: worker.offer_rank)
+    assert next_worker.name == ("a" if is_shared else "b")
+    assert bool(site.poll_work("a", slot_count)) == is_shared

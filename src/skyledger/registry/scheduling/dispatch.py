@@ -47,7 +47,7 @@ class DispatchMachine:
         self.scheduler: Scheduler | None = None
         self._instructions = Instructions()
         # The workers whose open polls found nothing to lease: for each size, a heap by `offer_rank`.
-        self._idle_workers: dict[Resources, list[tuple[tuple[float, int], WorkerState]]] = {}
+        self._idle_workers: dict[Resources, list[tuple[tuple[float, int, int], WorkerState]]] = {}
         self._unreviewed_workers: list[WorkerState] = []
         self._occupied_front_ends: set[str] = set()  # Had workers when the review round started.
         self._due_workers: deque[WorkerState] = deque()  # `offer_work` continues with their reviews.

@@ -21,6 +21,7 @@ from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, Worker
 from skyledger.registry.scheduling.queue import RunQueue
 from skyledger.registry.scheduling.sizing import WorkerBudget
 from skyledger.registry.scheduling.stragglers import DurationEstimator
+from skyledger.specs.stages import Dimension
 
 MAX_LEASES_PER_REPLY = 256
 MAX_SKIPPED_BLOCKS = 16
@@ -110,6 +111,7 @@ class GrantBuilder:
         """
         min_rank = skipped_count = 0
         large_job: _Jobs | None = None
+        reader_quota = self._compute_reader_quota()
         while (
             len(self.leases) < MAX_LEASES_PER_REPLY
             and (block := self.queue.find_next_block(self._accepts_demand, min_rank)) is not None
@@ -125,12 +127,23 @@ class GrantBuilder:
             elif job_count := self.budget.size_lease(block, selected.resources, len(selected.jobs)):
                 if large_job and self.budget.fits_without_smaller_jobs(large_job.resources):
                     selected, large_job = large_job, None
-                self._add_lease(selected.select_first(job_count))
+                lease = self._add_lease(selected.select_first(job_count))
+                if self.campaign.graph.get_dimension(lease.block) is not Dimension.DETECTOR:
+                    reader_quota -= len(lease.jobs)
+                    if reader_quota <= 0:
+                        return
             elif selected.resources == NO_RESOURCES:
                 return  # No job is smaller.
             else:
                 self._full_demands.add(selected.resources)
                 large_job = large_job or selected.select_first(1)
+
+    def _compute_reader_quota(self) -> float:
+        """Return how many jobs with many inputs end a reply: a large worker's share, if slots are idle."""
+        table, job_count = self.table, sum(self.queue.job_counts.values())
+        if not self.worker.is_large or job_count >= table.idle_slot_count:
+            return math.inf
+        return job_count * self.worker.slot_count / table.slot_count
 
     def _accepts_demand(self, demand: Resources) -> bool:
         has_time = self.now + demand.time_limit_s <= self.worker.deadline

@@ -14,6 +14,10 @@ from skyledger.protocol.work import Backlog, PollRequest
 from skyledger.registry.scheduling.evidence import EvidenceTable
 from skyledger.registry.scheduling.sessions import Session
 
+# One process prepares the inputs and encodes the results of all its slots. With this many, that limits a
+# burst of jobs sooner than the slots do (journal/stage-scheduling.md).
+MIN_LARGE_SLOT_COUNT = 512
+
 WorkerCondition = tuple[str | None, str | None]  # A worker's `problem` and `pipeline_version`.
 
 _get_profile = attrgetter(
@@ -62,6 +66,7 @@ class WorkerState(_Untracked):
     machine: str
     join_index: int  # A worker that joins later has a higher index.
     last_join_index: int = 0  # The highest `join_index` of any worker at this worker's latest poll.
+    last_lease_id: int = 0
     deadline: float = math.inf  # The time of the worker's time limit.
     is_draining: bool = False
     sequence: int = -1
@@ -87,9 +92,16 @@ class WorkerState(_Untracked):
         return self.name.rsplit(".", 1)[0], self.machine
 
     @property
-    def offer_rank(self) -> tuple[float, int]:
-        """Work goes first to the lowest rank: the latest deadline, and then the youngest worker."""
-        return -self.deadline, -self.join_index
+    def is_large(self) -> bool:
+        return self.slot_count >= MIN_LARGE_SLOT_COUNT
+
+    @property
+    def offer_rank(self) -> tuple[float, int, int]:
+        """Work goes first to the lowest rank: the latest deadline, and then the youngest worker.
+
+        Large workers take turns instead.
+        """
+        return -self.deadline, self.last_lease_id if self.is_large else 0, -self.join_index
 
 
 class _BlockLeases:
@@ -208,6 +220,7 @@ class LeaseTable:
         if lease.generation:
             self.copies[lease_id] = lease
         self.last_lease_id = max(self.last_lease_id, lease_id)
+        self.workers[lease.worker].last_lease_id = lease_id
         self.job_count += len(lease.jobs)
         self._add_unfinished_jobs(lease, len(lease.unfinished))
         self.set_running_jobs(lease, lease.unfinished)
