@@ -32,3 +32,21 @@ On real processes, 90% of the phase stayed unaccepted for 200 s, all of which a 
 The remaining tail is three block maxima of 15 to 17 s. Only dependencies between jobs instead of blocks could shorten it, and R4 does not allow those.
 
 A block's manifest used to leave its site once all its readers were sealed. Below a chain of stages it now leaves at once. That change was not timed by itself.
+
+## Bursts
+
+New work went to the youngest idle worker until its slots were full. A site's last few thousand exposure jobs fit one worker of 5,000 slots, which then expanded
+all their blocks while the others idled. Workers of 512 slots or more now take turns, and while slots are idle a reply ends at the worker's share.
+With one site of five such workers and 1,500 exposures, on five cores of a busy host, two runs each:
+
+| | Last `calibrate` job to last `summarize` job | Last job done at |
+| --- | --- | --- |
+| Youngest first | 6.1 and 6.1 s | 193.5 and 192.1 s |
+| Turns | 5.1 and 4.1 s | 188.1 and 195.0 s |
+
+I expected the last three stages to gain most, and they gained nothing measurable. There every worker was limited by encoding tables, behind which its other results queued for 15 s.
+
+## Sealing
+
+A store without links to its peers failed each seal after 4 s. By then the rows had moved in the log, so the other stores failed on the same request,
+and the next round began at the same store. A store that fails as the first choice now goes last for 30 s: 22 s instead of 32 s in `test_store_without_links_stops_no_campaign`.
