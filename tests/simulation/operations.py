@@ -84,7 +84,10 @@ class RandomOperator:
             if self._cluster.campaign.is_paused:
                 await self._attempt_action(control.Resume())
             for site in list(self._cluster.surviving_sites):
-                if site != disabled_site and self._cluster.monitor.control.modes.is_disabled(site):
+                modes = self._cluster.monitor.control.modes
+                # R6: after the loss of a site, acceptance may need the fenced one's receipts.
+                is_needed = site in modes.fenced and len(self._cluster.surviving_sites) < 3
+                if (site != disabled_site or is_needed) and modes.is_disabled(site):
                     await self._attempt_action(control.ResumeSite(site), site)
                 if (leader := self._cluster.find_leader(site)) and leader.node.registry.is_paused:
                     await self._attempt_site_pause(site, is_paused=False)
