@@ -108,6 +108,28 @@ def test_delayed_fence_is_void_after_the_site_has_returned(is_operator_fence):
     assert not site.ledger.campaign.list_unaccepted_blocks(WESTHAVEN)
 
 
+@pytest.mark.parametrize(
+    ("job_s", "fields", "peer_fields", "timeout_s"),
+    [
+        (1.0, {}, {}, 30),
+        (128.0, {}, {}, 100),
+        (1.0, {"has_down_store": True}, {}, 200),
+        (1.0, {}, {"has_runnable_jobs": True}, 200),
+    ],
+    ids=["short jobs", "long jobs", "down store", "busy peer"],
+)
+def test_site_with_full_stores_waits_no_longer_than_its_jobs_take_to_repeat(
+    job_s, fields, peer_fields, timeout_s
+):
+    site = ReassigningSite()
+    site.complete_jobs(I0, range(100))
+    site.peer_capacity = replace(LARGE, job_seconds={"image": job_s}, **peer_fields)
+    capacity = replace(NO_WORKERS, store_count=1, has_low_space=True, has_silent_workers=True, **fields)
+    assert site.observe_sites(0, capacity) is site.observe_sites(timeout_s, capacity) is None
+    command = site.observe_sites(timeout_s + 1, capacity)
+    assert (command.reason, list_blocks(command)) == (MoveReason.STALL, list(ALL_BLOCKS))
+
+
 def test_site_that_was_fenced_for_silence_rejoins():
     site = ReassigningSite()
     site.ledger.move_blocks(NORTHMOOR, LYRA)

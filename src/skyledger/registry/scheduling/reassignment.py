@@ -5,7 +5,7 @@ The machine takes events and the time, and returns instructions. It does no I/O.
 
 import itertools
 import math
-from collections import Counter
+from collections import ChainMap, Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -191,6 +191,15 @@ class ReassignmentMachine:
         if self._stalled_since is None or now - self._no_recipient_at <= MIN_STALL_S:
             return []
         timeout_s = self._compute_stall_timeout(campaign, may_recover=True)
+        capacity = reports[self._site].capacity
+        if (
+            capacity.has_low_space
+            and capacity.store_count < capacity.pack_copies
+            and not capacity.has_down_store
+        ):
+            # Full stores free only what is accepted or revoked, so a longer wait may never end.
+            min_timeout_s = self._compute_stall_timeout(campaign, may_recover=False)
+            timeout_s = min(timeout_s, max(min_timeout_s, _estimate_redo_seconds(campaign, reports)))
         if now - self._stalled_since <= timeout_s:
             return []
         balancer = Balancer(campaign, reports)
@@ -310,6 +319,19 @@ class ReassignmentMachine:
         ]
         reason = MoveReason.DRAIN if self._site in modes.drained else self._pending_reason
         return [Reassign(campaign.name, reason, self._site, moves)] if moves else []
+
+
+def _estimate_redo_seconds(campaign: SiteCampaign, reports: Reports) -> float:
+    """Return the time in which the idle sites would repeat this site's unaccepted jobs. Infinite if unknown."""
+    capacities = [report.capacity for report in reports.values()]
+    slot_count = sum(item.slot_count for item in capacities if item.can_work and not item.has_runnable_jobs)
+    job_seconds = ChainMap(*(item.job_seconds for item in capacities))
+    slot_seconds = sum(
+        len(item.done) * job_seconds.get(campaign.get_stage_name(block), math.inf)
+        for block, item in campaign.progress.items()
+        if item.done
+    )
+    return slot_seconds / slot_count if slot_count else math.inf
 
 
 def _waits_with_packs(campaign: SiteCampaign, report: SiteReport) -> bool:
