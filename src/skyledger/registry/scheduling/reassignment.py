@@ -322,7 +322,7 @@ class ReassignmentMachine:
 
 
 def _estimate_redo_seconds(campaign: SiteCampaign, reports: Reports) -> float:
-    """Return the time in which the idle sites would repeat this site's unaccepted jobs. Infinite if unknown."""
+    """Return how long the idle sites would take to repeat its unaccepted jobs. Infinite if unknown."""
     capacities = [report.capacity for report in reports.values()]
     slot_count = sum(item.slot_count for item in capacities if item.can_work and not item.has_runnable_jobs)
     job_seconds = ChainMap(*(item.job_seconds for item in capacities))
