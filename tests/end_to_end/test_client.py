@@ -7,6 +7,7 @@ from skyledger.api.connection import run_coroutine
 from skyledger.config.scenario import load_scenario
 from skyledger.release.verify import verify_release
 from skyledger.testbed.cluster import open_testbed
+from skyledger.testbed.report import Report
 from tests.end_to_end.commands import runs_cluster, wait_for_nodes, write_scenario
 
 pytestmark = runs_cluster
@@ -41,6 +42,8 @@ def test_client_submits_waits_publishes_and_exports(tmp_path):
             release = client.publish_release()
             assert client.get_status("notebook").release == release.root_digest
             assert client.export_release(tmp_path / "release").root_digest == release.root_digest
+        (report := Report(campaign="notebook", slot_count=2)).record_resources(testbed)
+        assert "link" not in report.resources and report.resources["store"].process_count == 2
 
     run_coroutine(run_notebook())
     assert not verify_release(tmp_path / "release").problems
