@@ -51,3 +51,11 @@ The tail is three maxima in a row, since each block waits for the slowest of up 
 
 Two further changes would suit this scenario alone, and were not made. The fit could start at the smallest site, whose loss idles 6 s less; nothing else favours that site.
 Idle slots could copy every running job, which helps only because synthetic durations are drawn again for each attempt.
+
+## A site that returns
+
+In the simulation, with 150 ms between sites, the fit restarts 1.8 s after `fence_after_s`, and its readers start 0.75 s after its end.
+A restarted site rejoins after 0.6 s, but gets blocks only after 6.3 s: its new leader waits for the earlier front ends' leases, and no site rebalances meanwhile.
+
+After a fence that took every block, all those leases are revoked. A trial let such a site lease, and report `Capacity.is_known`, without that wait, and it had blocks after 1.0 s.
+That would save about 2 s of the scenario above. It passed 129 simulation and dispatch tests, but is not in the product: it shifts the simulated schedules, and the whole suite had not run on it.
