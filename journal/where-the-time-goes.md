@@ -63,3 +63,10 @@ The workers' machines up to the 90%, from the kernel's counters, with idle time 
 6. **Rebalancing** moved 68M jobs besides the 130M at Northmoor's return, mostly because Lyra's stops looked like a lower rate.
 
 The killed leader was replaced in 2.0 s. No election happened without a fault.
+
+## The seven-stage year
+
+### Question
+
+A thirtieth of it (`scenarios/year-release-strip.toml`; a tenth does not fit the disk) published in 203 s on 32 cores at 725d2c0d, and verified. Its slots waited for inputs for 37% of the time, mostly in the exposure stage.
+One machine cannot show what grows with 80,000 blocks and 250 stores: the leaders' work at a barrier, a survey job with 2.2M inputs, and the fit's 17.6 MB reaching every worker (T21).
