@@ -132,6 +132,7 @@ class RegistryServer:
                     await self._wait_for_rejoin(context)
                 else:
                     await self._group.wait_for_step_down(term)
+                    context.end_term()
             raise _TermEndedError
 
     async def _wait_for_rejoin(self, context: LeaderContext) -> None:

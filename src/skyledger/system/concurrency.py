@@ -41,6 +41,12 @@ async def preserve_cancellation(coroutine: Coroutine[Any, Any, None]) -> None:
         raise error
 
 
+def raise_lost_cancellation() -> None:
+    """Before Python 3.12, `asyncio.wait_for` discards a cancellation that arrives with its result."""
+    if (task := asyncio.current_task()) and task.cancelling():
+        raise asyncio.CancelledError
+
+
 async def gather_results(coroutines: Iterable[Coroutine[Any, Any, ResultT]]) -> list[ResultT]:
     """Run `coroutines` concurrently. The first exception cancels the rest and is raised unwrapped."""
     pending = list(coroutines)

@@ -1,9 +1,10 @@
 """What the services of one leader's term share."""
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import TypeVar, TypeVarTuple
 
@@ -22,6 +23,7 @@ from skyledger.registry.leader.rejoin_gate import RejoinGate
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import wait_for_event
+from skyledger.system.concurrency import raise_lost_cancellation
 from skyledger.system.events import EventSource
 
 logger = logging.getLogger(__name__)
@@ -53,6 +55,7 @@ class LeaderContext:
         self.gate = RejoinGate(self.site, is_closed=self.is_rejoining)
         self._batch_lock = asyncio.Lock()
         self._turn_item_count = 0
+        self._term_timeouts: dict[asyncio.Timeout, None] = {}
         self.errors = ErrorReporter(self.node)
         self.problem_sources.append(self.errors.find_problems)
         self._entry_applied: defaultdict[type[Entry], EventSource[()]] = defaultdict(EventSource)
@@ -125,6 +128,7 @@ class LeaderContext:
         async def run_steps() -> None:
             while True:
                 delay_s: float | None = await self._run_isolated(step, RETRY_INTERVAL_S)
+                raise_lost_cancellation()  # Otherwise the term never ends, and no later one can start.
                 if min_interval_s:
                     await asyncio.sleep(min_interval_s)
                 await wait_for_event(is_due, None if delay_s is None else delay_s - min_interval_s)
@@ -137,6 +141,25 @@ class LeaderContext:
         """Run `function` until the term ends. The task's result is None if a call in it failed."""
         self._check_term()
         return self.tasks.create_task(self._run_isolated(function, None, *arguments))
+
+    @contextlib.asynccontextmanager
+    async def limit_to_term(self) -> AsyncIterator[None]:
+        """Handlers run in the network's tasks, so a long one would keep its caller from the next leader."""
+        self._check_term()
+        timeout = asyncio.timeout(None)
+        try:
+            async with timeout:
+                self._term_timeouts[timeout] = None
+                yield
+        except TimeoutError:
+            self._check_term()
+            raise
+        finally:
+            self._term_timeouts.pop(timeout, None)
+
+    def end_term(self) -> None:
+        for timeout in self._term_timeouts:
+            timeout.reschedule(0)
 
     def get_campaign(self, name: str | None) -> SiteCampaign:
         """Return the campaign called `name`, or the latest."""

@@ -166,13 +166,16 @@ class Publisher:
     async def _prepare_release(self, campaign: SiteCampaign, request: PublishRequest) -> PublishReply:
         """Derive the release from the ledger's records, and return it if all its files are at two sites."""
         documents = campaign.ledger.list_documents()
-        built, availability = await gather_pair(
-            self._build_release(campaign, request), self._find_files(campaign, documents, with_blocks=True)
-        )
+        async with self._context.limit_to_term():
+            built, availability = await gather_pair(
+                self._build_release(campaign, request),
+                self._find_files(campaign, documents, with_blocks=True),
+            )
         if built.release and not request.is_check_only:
             added = [file for file in built.release.documents.values() if file not in documents]
             availability |= await self._find_files(campaign, added, with_blocks=False)
-        found = check_replica_counts(campaign, availability)
+        with self._context.network.busy_marker:
+            found = check_replica_counts(campaign, availability)
         if reasons := found.refusal_reasons + built.refusal_reasons:
             if not (is_permanent := found.is_permanent or built.is_permanent):
                 problems = (await self._queries.build_status(campaign)).problem_details
@@ -200,11 +203,13 @@ class Publisher:
         """Ask two reachable sites for each block, its holders first, and then one more while that fails."""
         sites, documents = self._list_reachable_sites(), list(dict.fromkeys(documents))
         availability: AvailabilityBySite = defaultdict(dict)
-        candidates = {
-            record.seal: sorted(sites, key=record.holders.__contains__, reverse=True)
-            for record in campaign.ledger.records.values()
-            if with_blocks and record.seal
-        }
+        busy_marker = self._context.network.busy_marker  # Each pass over a year's blocks is long.
+        with busy_marker:
+            candidates = [
+                (record.seal, sorted(sites, key=record.holders.__contains__, reverse=True))
+                for record in campaign.ledger.records.values()
+                if with_blocks and record.seal
+            ]
         start_locks = {site: asyncio.Lock() for site in sites}
 
         async def send_request(site: str, request: ConfirmRequest) -> None:
@@ -218,10 +223,11 @@ class Publisher:
             site: str, documents: list[FileRef], seals: Sequence[Seal], *, allows_down_stores: bool = False
         ) -> None:
             requests = [ConfirmRequest(documents, [], allows_down_stores)] if documents else []
-            requests += [
-                ConfirmRequest([], batch, allows_down_stores)
-                for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
-            ]
+            with busy_marker:
+                requests += [
+                    ConfirmRequest([], batch, allows_down_stores)
+                    for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
+                ]
             concurrency = CONFIRMS_PER_STORE * len(self._context.cluster.sites[site].stores)
             await process_items(
                 partial(send_request, site), requests, min(concurrency, MAX_CONFIRMS_PER_SITE)
@@ -232,12 +238,12 @@ class Publisher:
             slice(site_count),
             *(slice(index, index + 1) for index in range(site_count, len(sites))),
         ):
-            unconfirmed = [
-                seal for seal in candidates if not _is_confirmed(campaign, availability[seal.manifest])
-            ]
-            seals = {
-                site: [seal for seal in unconfirmed if site in candidates[seal][choice]] for site in sites
-            }
+            seals: dict[str, list[Seal]] = {site: [] for site in sites}
+            with busy_marker:
+                for seal, ranked_sites in candidates:
+                    if not _is_confirmed(campaign, availability[seal.manifest]):
+                        for site in ranked_sites[choice]:
+                            seals[site].append(seal)
             await asyncio.gather(
                 *(ask_site(site, [] if choice.start else documents, seals[site]) for site in sites)
             )
@@ -247,7 +253,8 @@ class Publisher:
                 results = availability[file]
                 return results.get(site) == Availability.DEGRADED and not _is_confirmed(campaign, results)
 
-            seals = [seal for seal in candidates if is_needed(seal.manifest)]
+            with busy_marker:
+                seals = [seal for seal, _ in candidates if is_needed(seal.manifest)]
             await ask_site(site, list(filter(is_needed, documents)), seals, allows_down_stores=True)
 
         await asyncio.gather(*map(ask_degraded_site, sites))
