@@ -1,6 +1,7 @@
 """R23: only accepted results cross a barrier."""
 
 from collections.abc import Iterator
+from typing import Any
 
 from tests.history.checker.history import History
 from tests.history.checker.release import Release
@@ -33,10 +34,9 @@ def check_leased_inputs(history: History, release: Release) -> Iterator[str]:
 def check_attempt_inputs(history: History, release: Release) -> Iterator[str]:
     """Every attempt read accepted bytes across a barrier, and an accepted attempt did so on every edge."""
     accepted_attempts = set()
-    for attempt in history.attempts:
+    for attempt in _list_own_attempts(history, release):
         stage, key = attempt["stage"], tuple(attempt["key"])
-        is_accepted = release.output_digests.get((f"{stage}.result", key)) == attempt["result"]
-        if is_accepted:
+        if is_accepted := _is_accepted(attempt, release):
             accepted_attempts.add((f"{stage}.result", key))
         for name, items in attempt["inputs"].items():
             if is_accepted or is_barrier_edge(name.partition(".")[0], stage):
@@ -50,7 +50,7 @@ def check_attempt_inputs(history: History, release: Release) -> Iterator[str]:
 
 def check_complete_inputs(history: History, release: Release) -> Iterator[str]:
     """An exposure or survey job read every accepted result whose key starts with its own."""
-    for attempt in history.attempts:
+    for attempt in _list_own_attempts(history, release):
         for name, items in attempt["inputs"].items() if attempt["stage"] in ("summarize", "fit") else ():
             prefix = tuple(attempt["key"])
             expected = [
@@ -58,3 +58,14 @@ def check_complete_inputs(history: History, release: Release) -> Iterator[str]:
             ]
             if sorted(tuple(key) for key, _ in items) != sorted(expected):
                 yield f"job {prefix} of {attempt['stage']} read {len(items)} of {len(expected)} {name}"
+
+
+def _list_own_attempts(history: History, release: Release) -> list[dict[str, Any]]:
+    """A job does not know its campaign, so after an earlier one only the accepted attempts can be judged."""
+    is_first = not (history.cancelled_calls or history.superseded_calls)
+    return [attempt for attempt in history.attempts if is_first or _is_accepted(attempt, release)]
+
+
+def _is_accepted(attempt: dict[str, Any], release: Release) -> bool:
+    digest = release.output_digests.get((f"{attempt['stage']}.result", tuple(attempt["key"])))
+    return digest == attempt["result"]
