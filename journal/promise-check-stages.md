@@ -1,0 +1,58 @@
+# The promise check for stages and sites
+
+[The earlier check](promises.md) covered two stages at three sites. Its checks all ran again here, on any graph. Whoever wrote this page wrote no product code.
+Concurrent campaigns (R26) were not built, so nothing checks them.
+
+## Method
+
+- **An independent oracle.** A job reads another exactly if some overlap (exposure, detector, band, patch) projects to both keys. That one join replaces the plan's 25 cases.
+  Every simulated attempt puts a token in its outputs and records the digests that it read, so the accepted bytes show which inputs produced them. The phases are computed from R23 alone.
+- **Seeds from 2,000,000** draw three to six stages of any dimension, with tables, approvals and `repeats`, on one to five sites. Three in 16 destroy a site, rebuild or retire it, and may add one and lose another.
+  From 3,000,000 they have successors too. Each ends with `release verify`, unless it restricts where images are readable.
+- **Histories from 2,000,000** run six stages in four phases on real processes. Each stops the site that starts a stage behind a barrier, and every third rebuilds a site.
+  An acceptance is final, so *every* lease, even a revoked one, must name only released manifests across a barrier. The checker needs no clock for that.
+
+| Promise | Checked by |
+| --- | --- |
+| P1 to P4, and the commands' promises, in every stage | The earlier invariants and history checks |
+| A job reads exactly the accepted bytes of the jobs that share its keys | `invariants/stages.py`; history `barriers` |
+| R23.1: only accepted and approved results cross a barrier | Every lease and acceptance; history `barriers`; mutations `no_r23_acceptance`, `no_approval` |
+| R23.2: a revocation stops at a barrier | Every reassignment; `no_r23_local_closure` |
+| R23.3: a job waits only for its inputs, and a site takes all that it waits for | `test_graphs.py`; `no_r23_own_inputs`, `no_r23_transitive_demand` |
+| R23.4: no job runs without an input, and no survey job is excluded | `invariants/stages.py`; `no_r23_exclusion` |
+| A second instance inherits exclusions, and has the first one's bytes or its own. R8 keeps the packs | `invariants/stages.py`; every deletion |
+| R24: each accepted job's rows are gathered once | `invariants/stages.py` |
+| R25.1 to R25.3: no old incarnation counts, a retirement leaves two holders, a rebuild revokes | `invariants/control.py`; three `no_r25_*` mutations; histories |
+
+The rows of the earlier list that concern input files, isolation, security and the catalog server were checked only by their own tests.
+
+## Findings in the product
+
+1. **A rebuilt voting site leased jobs of a cancelled campaign** (history 2,000,013). Its blank replica replays the ledger, and the site acted on each prefix.
+   Simulation seed 2,000,618 had shown such a prefix half an hour earlier. It was taken for a harmless gap in the checker, because no lease followed there. That guess was wrong.
+2. **`verify` called an intact release damaged** if no stage read the first instance of a repeated one (seed 2,000,376). No named graph has that shape.
+3. **A job that always failed was confirmed for ever** (seed 3,010,129), because the probes between its confirmations were excluded jobs.
+4. While a site was added, a leader with the old cluster file raised `KeyError` for the new site's links. Found by following the manual.
+5. A successor that changed only a late stage reran 61 of 221 coadds at four sites without a fault. Found as a user.
+
+## Defects in the checks
+
+Each change is as narrow as its cause. No limit, seed or workload of an existing test changed.
+
+- R9 required the ledger prefix at the reply. A node that is suspended during the call may serve any prefix from the call's arrival on (seed 1,010,048).
+- R22 forbade truncating the part of a frame that a full disk had taken, once recovery had synced it (2,000,063).
+- R9 expected the only voter to call itself stale when cut off (2,002,145).
+- The simulated operator left a site fenced whose receipts were needed after a loss (3,010,043), and published before its site knew of an approval (2,000,319).
+- The histories' observers resubmitted a plan with another directory's files, and attempts of a cancelled campaign were judged against the release (2,000,001 and 2,000,012).
+
+A seed was meant to cost 5 CPU-seconds. It costs 12 to 16 on a machine with a load average of 50 to 100. The profile is flat, and 60% of the messages are Raft's. Shorter faults saved nothing measurable.
+
+## As a user
+
+From a wheel, outside the checkout, with only the manual:
+
+- Nine stages with all five dimensions, a command, `repeats`, an approval and six tables ran at four sites at the first attempt. Every table had the expected rows. Two successors verified after their sources were pruned.
+- A campaign that 673fd7c left 40% done finished and verified after an upgrade of one site at a time. That cluster then gained a fourth site, rebuilt a voter during a second campaign, and retired the fourth.
+- The tutorial gave its stated counts from a wheel and from a git URL, and its data release verified from a wheel. That part copies `examples/`, which needs a clone.
+
+## Runs
