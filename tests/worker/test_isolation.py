@@ -188,8 +188,26 @@ def test_job_gets_only_its_own_credentials(install_function, monkeypatch, defini
 
 
 @pytest.mark.slow
-def test_worker_reports_a_job_that_hard_links_its_code(install_function):
-    run_jobs(site := install_function("os.link(__file__, DIRECTORY / 'link')"), 1)
+def test_job_that_only_hard_links_its_code_counts(install_function):
+    assert_jobs_succeed(install_function("os.link(__file__, DIRECTORY / 'link')"), 1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "change",
+    [
+        "link.unlink()",  # The link count no longer explains the ctime.
+        "link.write_text(link.read_text() + '#')",
+        "link.write_text(link.read_text()[:-1] + '#'); os.utime(link, ns=(0, mtime_ns))",
+    ],
+    ids=["removed link", "appended byte", "same size and mtime"],
+)
+def test_worker_reports_a_job_that_may_have_changed_its_code_through_a_link(install_function, change):
+    body = f"""
+        mtime_ns = os.stat(__file__).st_mtime_ns
+        os.link(__file__, link := DIRECTORY / 'link')
+        {change}"""
+    run_jobs(site := install_function(body), 1)
     assert not site.completions and any("hard-linked" in (poll.problem or "") for poll in site.polls)
 
 
