@@ -56,3 +56,38 @@ From a wheel, outside the checkout, with only the manual:
 - The tutorial gave its stated counts from a wheel and from a git URL, and its data release verified from a wheel. That part copies `examples/`, which needs a clone.
 
 ## Runs
+
+**The aim was 3,000 seeds and 30 histories on the final source, and it was missed.** 1,167 seeds and 20 histories ran, on the commits below while the source still changed; 40 and 5 of them failed.
+Every failure has a cause above, or ran before `repeats` was built, or came from the first versions of the new checks. Not every failed seed was run again after its fix. A range excludes its end.
+
+| Simulation seeds | Count | Commit | Failed |
+| --- | --- | --- | --- |
+| 1010000:1010060 | 60 | 802ff54e | 1010048 |
+| 2000000:2000024 | 24 | Before a rebase | 2000005, 2000009, 2000010, 2000012, 2000014, 2000023 |
+| 2000024:2000124 | 100 | Before a rebase | 2000024, 2000029, 2000030, 2000032, 2000042, 2000046, 2000054, 2000056, 2000062, 2000063, 2000066, 2000078, 2000081, 2000110, 2000115, 2000118 |
+| 2001003:2001200:16 | 13 | Before a rebase | |
+| 2000300:2000450 | 150 | Before a rebase | 2000309, 2000319, 2000334, 2000339, 2000349, 2000376, 2000386, 2000424 |
+| 2000450:2000650 | 200 | 1e8574b2 | 2000538, 2000576, 2000618, 2000647 |
+| 3010000:3010060 | 60 | ed83d2ee | 3010043 |
+| 2000650:2000850 | 200 | bbca1937 | 2000682, 2000698 |
+| 3010060:3010120 | 60 | d6cb6e1d | |
+| 3010120:3010180 | 60 | ef898bd1 | 3010129 |
+| 3010180:3010240 | 60 | 9012fa29 | |
+| 3010240:3010300 | 60 | 50e8203a | |
+| 3010300:3010360 | 60 | 5eb7b18c | |
+| 3010360:3010420 | 60 | 5eb7b18c | 3010374 |
+
+| Histories | Count | Commit | Failed |
+| --- | --- | --- | --- |
+| 2000000:2000001 | 1 | Before a rebase | |
+| 2000001:2000004 | 3 | Before a rebase | 2000001 |
+| 2000003:2000005 | 2 | Before a rebase | |
+| 2000007:2000008 | 1 | 77aadfe6 | 2000007 |
+| 2000008:2000011 | 3 | 2fea36c3 | |
+| 2000100 | 1 | 9012fa29 | |
+| 2000011:2000015 | 4 | Before a rebase | 2000012, 2000013 |
+| 2000101 | 1 | 9012fa29 | |
+| 2000102 | 1 | aeabe47f | 2000102 |
+| 1103 | 1 | 5eb7b18c | |
+| 2000104 | 1 | 5eb7b18c | |
+| 2000105 | 1 | 5eb7b18c | |
