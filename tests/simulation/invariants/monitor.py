@@ -114,9 +114,8 @@ class Monitor:
             elif isinstance(entry, DocumentsDropped):
                 self.ledger.check_dropped_documents(machine.site, entry.files)
             if self._precedes_incarnation(machine):
-                check_rule(
-                    "R25.3", not isinstance(entry, Completion), "%s preceded its rebuild", machine.site
-                )
+                is_allowed = not isinstance(entry, Completion) and not machine.ledger.sequence
+                check_rule("R25.3", is_allowed, "%s preceded its rebuild", machine.site)
             else:
                 self.registry.check_entry(machine, entry, verdict)
 
@@ -156,7 +155,7 @@ class Monitor:
             self.control.check_status(event.reply, sequence)
 
     def _precedes_incarnation(self, machine: RegistryMachine) -> bool:
-        """A rebuilt site may first copy a prefix of the ledger in which its blocks have their old epochs."""
+        """In a prefix of the ledger before its rebuild, a site's blocks have their old epochs."""
         incarnation = self._config.sites[machine.site].incarnation
         return machine.ledger.site_modes.get_record(machine.site).incarnation < incarnation
 

@@ -140,7 +140,9 @@ class LedgerLink:
 
     async def _copy_decisions(self, replica: LedgerMachine) -> None:
         base_sequence = self._context.machine.ledger.sequence
-        if replica.ledger.sequence > base_sequence:
+        # A rebuilt site's replica replays the ledger from its start, where old campaigns are still open.
+        record = replica.ledger.site_modes.get_record(self._context.site)
+        if replica.ledger.sequence > base_sequence and record.incarnation >= self._context.site_incarnation:
             with self._context.network.busy_marker:
                 delta = replica.ledger.build_delta(base_sequence)
             await self._commit_delta(delta, replica.cluster_version)

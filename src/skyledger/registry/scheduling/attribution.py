@@ -107,6 +107,7 @@ class FailureAttributor:
         for lease_id in lease_ids:
             if lease := worker.leases.get(lease_id):
                 self.get_health(worker, lease.block).restart_backoff()
+                self.probes.record_exclusion(lease.block, lease.jobs)
 
     def record_unreadable_inputs(self, worker: WorkerState, blocks: tuple[int, ...]) -> None:
         """Discard the probes that read `blocks`, since the stores may have lost them.

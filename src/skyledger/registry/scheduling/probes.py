@@ -17,6 +17,14 @@ class ProbeSelector:
         self._candidates: dict[str, list[tuple[int, BitMap]]] = {}  # A cache by stage.
         self._probe_count = 0
         self._lost_inputs: set[int] = set()  # Accepted blocks whose INPUT packs this site cannot restore.
+        self._excluded_jobs: dict[int, BitMap] = {}  # By accepted block, as probes have found them.
+
+    def record_exclusion(self, block: int, jobs: BitMap) -> None:
+        """A broken machine may exclude any job, so believe no more exclusions than the block has."""
+        seal, known_jobs = self._campaign.ledger.records[block].seal, self._excluded_jobs.get(block, BitMap())
+        if seal and len(known_jobs) < seal.excluded_job_count:
+            self._excluded_jobs[block] = known_jobs | jobs
+            self.clear_cache()
 
     def record_lost_input(self, block: int) -> None:
         self._lost_inputs.add(block)
@@ -78,6 +86,7 @@ class ProbeSelector:
                 and record.seal
                 and 2 * record.seal.excluded_job_count <= job_count
                 and self.can_rerun(block)
-                and (jobs := campaign.remove_excluded_jobs(block, BitMap(range(job_count))))
             ):
-                yield block, jobs
+                jobs = BitMap(range(job_count)) - self._excluded_jobs.get(block, BitMap())
+                if jobs := campaign.remove_excluded_jobs(block, jobs):
+                    yield block, jobs
