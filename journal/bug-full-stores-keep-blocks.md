@@ -7,4 +7,7 @@ Its other packs could go only after an acceptance or a revocation. The site woul
 
 **Fix.** If the stores are up but full, the site waits only as long as the idle sites would need to repeat its unaccepted jobs, and at least 30 s. The loss is then never larger than the wait.
 
+**A wrong first version** applied that to a site with no writable store too. A briefly full shared filesystem then voided done jobs, and `test_outage_is_a_problem_and_voids_no_job` failed.
+Such a site keeps the long timeout.
+
 **Not fixed.** The stores can still fill. With no other site that can work, the campaign waits for an operator.

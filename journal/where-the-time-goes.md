@@ -70,3 +70,59 @@ The killed leader was replaced in 2.0 s. No election happened without a fault.
 
 A thirtieth of it (`scenarios/year-release-strip.toml`; a tenth does not fit the disk) published in 203 s on 32 cores at 725d2c0d, and verified. Its slots waited for inputs for 37% of the time, mostly in the exposure stage.
 One machine cannot show what grows with 80,000 blocks and 250 stores: the leaders' work at a barrier, a survey job with 2.2M inputs, and the fit's 17.6 MB reaching every worker (T21).
+
+### The run at c818b31a
+
+One run of `year-release`: 848.2M jobs at four sites. Each had three 8-core registry machines, and 87, 74, 50 or 37 one-core machines with a store and a worker each.
+A site was cut off from 42 to 82 s, Lyra's leader was killed at 533 s, and two stores were destroyed at about 588 s.
+
+**T21 (480 s) was missed. All jobs were accepted after about 860 s, and publication needed a fix and a restart.** It then took 41 s, and the release verified in 331 s.
+The limit is about 165 s, counted as above: two copies of a 205-byte row for each job on twelve disks of 200 MB/s (145 s), and the fit's 20 s, which nothing can overlap.
+The row size is the two-stage year's, and was not measured again.
+
+| Phase | First lease | Half of the machines | 90% | Last |
+| --- | ---: | ---: | ---: | ---: |
+| `submit` (one machine) | 0 | | | 28 s |
+| `calibrate` | 28 s | 364 s | 370 s | 380 s |
+| `summarize` | 66 s | 388 s | 393 s | 397 s |
+| `fit` (one job) | 398 s | | | 445 s |
+| `reprocess` | 446 s | 834 s | See below | See below |
+| `coadd` | 452 s | 842 s | See below | See below |
+| `measure` | 457 s | 844 s | 847 s | See below |
+| `force` | 458 s | 849 s | See below | See below |
+
+**The last machines** of the third phase were Eastfield's 37, which are 15% of all. That site stalled at about 710 s without an injected fault, and was fenced. The others had finished its blocks by 860 s, while its workers reported until as late as 1,493 s.
+In the first phase the tail is 10 s, or 3%. The barriers cost 1 s on each side of the fit, but the fit spent 27 s on its 2.2M inputs besides its own 20 s.
+
+| Use of the workers' machines | First phase | Third phase |
+| --- | ---: | ---: |
+| Worker's processes | 29 to 33% | 16% |
+| Kernel, tunnel and short-lived forks | 21% | 30% |
+| Store process | 21% | 19% |
+| Stolen by the host | 10% | 10% |
+| Waiting for the leader to commit a report | 6 to 8% | 10% |
+| Waiting for a lease | 5% | 9% |
+| Waiting for inputs | 3% | 4% |
+
+| Request, under full load | Median | Slowest 1% |
+| --- | ---: | ---: |
+| `status` | 0.47 s | 1.33 s |
+| `jobs why` | 3.1 s | 7.4 s |
+| `trace` | 1.5 s | 11.5 s |
+
+### What stands in the way, largest first
+
+1. **The rate, 1.1 to 1.4M jobs/s,** against 2.25M with two stages. The workers' machines were about 80% busy, and the leaders' threads were saturated.
+   A leader's profile is flat and grows with blocks, not jobs: checks of barriers were 6%, and the scan for blocks to fetch 5%. I had expected the barriers themselves to be the cost.
+2. **Rebalancing** moved 731M jobs, 86% of the campaign, and the sites exchanged 232 GB of manifests. The faults explain only the 44M refused results. The plan of remaining work that would replace these reactions was not built.
+3. **A term that could not end (fixed).** `asyncio.wait_for` can lose a cancellation in Python 3.11, so Eastfield's deposed leader kept a task of its term, and never stepped down fully.
+4. **Publication's livelock (fixed).** The start of each attempt caused an election, and the deposed leader kept the call. Both fixes are in aeabe47f, with `tests/simulation/test_term_end.py`.
+   I attached a debugger to the live registries and repeated `release publish` before I restarted them, so the run has no makespan.
+
+## Unseen campaigns
+
+`python -m benchmarks.unseen` at 725d2c0d, on eight cores each. These eight seeds are a third of T18's, and none was compared with 8131c54.
+
+| Seed | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Lower bound / makespan | 0.912 | 0.925 | 0.949 | 0.830 | 0.943 | 0.945 | 0.848 | 0.921 |

@@ -3,6 +3,8 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
 
 from skyledger.config.campaign import Policy
 from skyledger.protocol.control import RetryJobs
@@ -11,7 +13,7 @@ from skyledger.protocol.work import DurationSample
 from skyledger.registry.failure_queries import describe_waiting_jobs
 from skyledger.registry.failures import LOSS_MESSAGE, ExhaustedState, names_infrastructure_fault
 from skyledger.registry.scheduling.machines import ABSENCE_TIMEOUT_S
-from tests.ledger.fixtures import I1, NORTHMOOR, LedgerHarness
+from tests.ledger.fixtures import I1, LYRA, NORTHMOOR, LedgerHarness, build_seal
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
 from tests.registry.test_failures import commit_action, select_jobs
 from tests.registry.test_time_limits import leave_one_job
@@ -357,3 +359,17 @@ def test_a_probe_with_an_unreadable_input_fails_only_if_its_worker_reports_a_pro
     attributor.record_unreadable_inputs(worker, (1,))
     site.poll_work("a", 0, problem=problem)
     assert attributor.get_health(worker, 0).has_failed_probe == bool(problem)
+
+
+def test_probes_skip_only_as_many_excluded_jobs_as_an_accepted_block_has():
+    ledger = LedgerHarness([LYRA] * 2, build_strip_graph(1, interior_jobs=4))
+    ledger.accept_blocks(LYRA, replace(build_seal(1), excluded_job_count=1))
+    probes = SiteHarness(ledger).scheduler.attributor.probes
+
+    def collect_probed_jobs():
+        return {job for _ in range(8) for job in probes.select_probe("image")[1]}
+
+    assert collect_probed_jobs() == {0, 1, 2, 3}
+    probes.record_exclusion(1, BitMap([2]))
+    probes.record_exclusion(1, BitMap([3]))
+    assert collect_probed_jobs() == {0, 1, 3}

@@ -194,10 +194,11 @@ class ReassignmentMachine:
         capacity = reports[self._site].capacity
         if (
             capacity.has_low_space
-            and capacity.store_count < capacity.pack_copies
+            and 0 < capacity.store_count < capacity.pack_copies
             and not capacity.has_down_store
         ):
             # Full stores free only what is accepted or revoked, so a longer wait may never end.
+            # If all fail at once, their shared storage is the likelier cause, and an operator can free it.
             min_timeout_s = self._compute_stall_timeout(campaign, may_recover=False)
             timeout_s = min(timeout_s, max(min_timeout_s, _estimate_redo_seconds(campaign, reports)))
         if now - self._stalled_since <= timeout_s:
