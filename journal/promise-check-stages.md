@@ -43,6 +43,7 @@ Each change is as narrow as its cause. No limit, seed or workload of an existing
 - R22 forbade truncating the part of a frame that a full disk had taken, once recovery had synced it (2,000,063).
 - R9 expected the only voter to call itself stale when cut off (2,002,145).
 - The simulated operator left a site fenced whose receipts were needed after a loss (3,010,043), and published before its site knew of an approval (2,000,319).
+- The simulated loop lacked `call_soon_threadsafe`, through which Python closes an abandoned async generator (3,010,374).
 - The histories' observers resubmitted a plan with another directory's files, and attempts of a cancelled campaign were judged against the release (2,000,001 and 2,000,012).
 
 A seed was meant to cost 5 CPU-seconds. It costs 12 to 16 on a machine with a load average of 50 to 100. The profile is flat, and 60% of the messages are Raft's. Shorter faults saved nothing measurable.

@@ -210,6 +210,8 @@ class SimulatedLoop(asyncio.BaseEventLoop):
         self._ready.append(handle)
         return handle
 
+    call_soon_threadsafe = call_soon  # The finalizer of an unfinished async generator calls it.
+
     def call_later(self, delay, callback, *args, context=None):
         return self.schedule_timer(self.virtual_time + delay, callback, *args, context=context)
 
@@ -374,9 +376,6 @@ class SimulatedLoop(asyncio.BaseEventLoop):
 
     def _check_running(self) -> None:
         """`run_forever` has already made this the running loop."""
-
-    def _write_to_self(self) -> None:
-        """There is no selector for `call_soon_threadsafe` to wake."""
 
 
 def _format_frame(_stack: traceback.StackSummary, frame: traceback.FrameSummary, **_options: object) -> str:
