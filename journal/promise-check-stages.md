@@ -28,7 +28,7 @@ The rows of the earlier list that concern input files, isolation, security and t
 
 ## Findings in the product
 
-1. **A rebuilt voting site leased jobs of a cancelled campaign** (history 2,000,013). Its blank replica replays the ledger, and the site acted on each prefix.
+1. **A rebuilt voting site leased jobs of a cancelled campaign** (histories 2,000,013 and 2,000,106), and of a revoked epoch (2,000,109). Its blank replica replays the ledger, and the site acted on each prefix.
    Simulation seed 2,000,618 had shown such a prefix half an hour earlier. It was taken for a harmless gap in the checker, because no lease followed there. That guess was wrong.
 2. **`verify` called an intact release damaged** if no stage read the first instance of a repeated one (seed 2,000,376). No named graph has that shape.
 3. **A job that always failed was confirmed for ever** (seed 3,010,129), because the probes between its confirmations were excluded jobs.
@@ -58,8 +58,8 @@ From a wheel, outside the checkout, with only the manual:
 
 ## Runs
 
-**The aim was 3,000 seeds and 30 histories on the final source, and it was missed.** 1,167 seeds and 20 histories ran, on the commits below while the source still changed; 40 and 5 of them failed.
-Every failure has a cause above, or ran before `repeats` was built, or came from the first versions of the new checks. Not every failed seed was run again after its fix. A range excludes its end.
+**The aim was 3,000 seeds and 30 histories on the final source, and it was missed.** 1,167 seeds and 24 histories ran, on the commits below while the source still changed; 40 and 7 of them failed.
+Every failure has a cause above, or ran before `repeats` was built, or came from the first versions of the new checks. Not every failed seed was run again after its fix. A range excludes its end. Interrupted batches and trials of new checks are not counted.
 
 | Simulation seeds | Count | Commit | Failed |
 | --- | --- | --- | --- |
@@ -92,3 +92,7 @@ Every failure has a cause above, or ran before `repeats` was built, or came from
 | 1103 | 1 | 5eb7b18c | |
 | 2000104 | 1 | 5eb7b18c | |
 | 2000105 | 1 | 5eb7b18c | |
+| 1107 | 1 | 5eb7b18c | |
+| 2000106 --mixed-storage | 1 | 5eb7b18c | 2000106 |
+| 2000108 | 1 | a6220ea4 | |
+| 2000109 | 1 | a6220ea4 | 2000109 |
