@@ -30,10 +30,14 @@ The rows of the earlier list that concern input files, isolation, security and t
 
 1. **A rebuilt voting site leased jobs of a cancelled campaign** (histories 2,000,013 and 2,000,106), and of a revoked epoch (2,000,109). Its blank replica replays the ledger, and the site acted on each prefix.
    Simulation seed 2,000,618 had shown such a prefix half an hour earlier. It was taken for a harmless gap in the checker, because no lease followed there. That guess was wrong.
+   The site now waits for its own incarnation. Histories 2,000,106 and 2,000,109 still failed after that, for another reason: a rebuilt registry repeats lease ids, and the checker matched a reply with a grant from 55 s later.
+   With that corrected, both records pass. The same defect may explain 2,000,013, so only the simulation proves that the site acted on a prefix.
+   `checker/probes.py` still assumes unique lease ids, so its verdicts on refunds after a rebuild may be wrong.
 2. **`verify` called an intact release damaged** if no stage read the first instance of a repeated one (seed 2,000,376). No named graph has that shape.
 3. **A job that always failed was confirmed for ever** (seed 3,010,129), because the probes between its confirmations were excluded jobs.
 4. While a site was added, a leader with the old cluster file raised `KeyError` for the new site's links. Found by following the manual.
 5. A successor that changed only a late stage reran 61 of 221 coadds at four sites without a fault. Found as a user.
+6. **Open:** a leader that resumes from a suspension relays a report with the age that its stopped clock measured, so a cut-off site briefly looks current (seed 3,020,002).
 
 ## Defects in the checks
 

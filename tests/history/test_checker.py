@@ -405,6 +405,23 @@ def test_lease_after_a_failed_probe_is_accepted() -> None:
     assert example.list_failed_checks() == set()
 
 
+def test_later_grant_with_the_same_lease_id_does_not_move_a_poll() -> None:
+    example = Example()
+    example.add_poll("early poll", "westhaven", "v2", build_lease(1, 2) | {"lease_id": 7})
+    example.add_call("last pause", "westhaven", "site.pause", {"is_paused": True})
+    expected_checks = example.list_failed_checks()
+    example.add_event(None, "grant", lease_ids=[7]).data["site"] = "westhaven"
+    assert example.list_failed_checks() == expected_checks
+
+
+def test_earlier_grant_with_the_same_lease_id_hides_no_violation() -> None:
+    example = Example()
+    example.add_event(None, "grant", lease_ids=[7]).data["site"] = "westhaven"
+    example.add_call("last pause", "westhaven", "site.pause", {"is_paused": True})
+    example.add_poll("late poll", "westhaven", "v2", build_lease(1, 2) | {"lease_id": 7})
+    assert "check_local_pauses" in example.list_failed_checks()
+
+
 def test_stall_with_a_problem_is_accepted() -> None:
     example = Example()
     add_stall(example, problem_count=1)

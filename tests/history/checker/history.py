@@ -138,17 +138,19 @@ def _collect_calls(events: list[Event]) -> list[Call]:
             calls[event.machine, event.tick] = Call(event)
         elif event.kind in ("reply", "error"):
             setattr(calls[event.machine, event.data["request"]], event.kind, event)
-    grants = {
-        (event.machine, event.data["site"], event.data["lease_ids"][0]): event
-        for event in events
-        if event.kind == "grant"
-    }
+    grants: dict[tuple[str, str, int], list[Event]] = {}  # A rebuilt site's registry repeats lease ids.
+    for event in events:
+        if event.kind == "grant":
+            grants.setdefault((event.machine, event.data["site"], event.data["lease_ids"][0]), []).append(
+                event
+            )
     # An open poll may be much older than its leases, so it counts as sent when they were granted.
     for call in calls.values():
         request = call.request
         for lease in call.reply.data.get("leases", ()) if call.reply else ():
-            if grant := grants.get((request.machine, request.site, lease.get("lease_id"))):
-                call.request = replace(request, tick=grant.tick, time_s=grant.time_s)
+            for grant in grants.get((request.machine, request.site, lease.get("lease_id")), ()):
+                if request.precedes(grant) and grant.precedes(call.reply):
+                    call.request = replace(request, tick=grant.tick, time_s=grant.time_s)
     return sorted(calls.values(), key=lambda call: (call.request.machine, call.request.tick))
 
 
