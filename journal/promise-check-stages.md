@@ -100,3 +100,5 @@ Every failure has a cause above, or ran before `repeats` was built, or came from
 | 2000106 --mixed-storage | 1 | 5eb7b18c | 2000106 |
 | 2000108 | 1 | a6220ea4 | |
 | 2000109 | 1 | a6220ea4 | 2000109 |
+
+On the last source, 854fb4da, seeds 3020000:3020064 ran, of which 3020002 failed (finding 6). Histories 2000013, 2000106 and 2000109 ran again, and pass with the corrected checker.

@@ -119,6 +119,12 @@ In the first phase the tail is 10 s, or 3%. The barriers cost 1 s on each side o
 4. **Publication's livelock (fixed).** The start of each attempt caused an election, and the deposed leader kept the call. Both fixes are in aeabe47f, with `tests/simulation/test_term_end.py`.
    I attached a debugger to the live registries and repeated `release publish` before I restarted them, so the run has no makespan.
 
+## `release.toml` on 32 idle cores
+
+Three runs at 5eb7b18c took 643.7, 643.2 and 644.2 s, and verified. The bound is 537.8 s, and T20 is 615 s. The policy model had predicted 610 to 617 s.
+`calibrate` was accepted at 325 to 327 s, the fit started at 335 to 338 s and its readers at 380 to 386 s, and all was accepted at 630 to 632 s. Publication took 12 to 13 s.
+The first run logged six error lines, which were not kept.
+
 ## Unseen campaigns
 
 `python -m benchmarks.unseen` at 725d2c0d, on eight cores each. These eight seeds are a third of T18's, and none was compared with 8131c54.
