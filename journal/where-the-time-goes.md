@@ -132,3 +132,9 @@ The first run logged six error lines, which were not kept.
 | Seed | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | Lower bound / makespan | 0.912 | 0.925 | 0.949 | 0.830 | 0.943 | 0.945 | 0.848 | 0.921 |
+
+These were drawn after the last change to the source, and ran at d9d013b1 on idle cores. All verified. The worst has the release's graph, a polar sky, outages and uneven workers.
+
+| Seed | 100 | 101 | 102 | 103 | 104 | 105 | 106 | 107 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Lower bound / makespan | 0.842 | 0.934 | 0.917 | 0.925 | 0.936 | 0.942 | 0.900 | 0.930 |
