@@ -37,7 +37,7 @@ The rows of the earlier list that concern input files, isolation, security and t
 3. **A job that always failed was confirmed for ever** (seed 3,010,129), because the probes between its confirmations were excluded jobs.
 4. While a site was added, a leader with the old cluster file raised `KeyError` for the new site's links. Found by following the manual.
 5. A successor that changed only a late stage reran 61 of 221 coadds at four sites without a fault. Found as a user.
-6. **Open:** a leader that resumes from a suspension relays a report with the age that its stopped clock measured, so a cut-off site briefly looks current (seed 3,020,002).
+6. A leader that resumed from a suspension relayed a report with the age that its stopped clock measured, so a cut-off site briefly looked current (seed 3,020,002). See [the fix](bug-relayed-report-age.md).
 
 ## Defects in the checks
 

@@ -60,6 +60,35 @@ def test_suspended_registry_marks_a_silent_site_as_stale_by_its_own_clock():
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("has_new_observer", [False, True])
+def test_report_that_a_resumed_leader_relays_leaves_a_silent_site_stale(has_new_observer):
+    async def run_script(cluster):
+        await start_campaign(cluster)
+        # Lyra then has a later report of Northmoor than Westhaven has.
+        observers = [host.process for host in cluster.list_hosts(WESTHAVEN, Role.REGISTRY)]
+        relays = [host.process for host in cluster.list_hosts(LYRA, Role.REGISTRY)]
+        for process in observers:
+            process.suspend()
+        await asyncio.sleep(1)
+        cluster.isolate_site(NORTHMOOR)
+        for process in relays:
+            process.suspend()
+        for process in observers:
+            process.resume()
+        await asyncio.sleep(MAX_UNMARKED_SILENCE_S)
+        if has_new_observer:
+            cluster.find_leader(WESTHAVEN).kill()
+        await asyncio.sleep(2 * MAX_UNMARKED_SILENCE_S)
+        for process in relays:
+            process.resume()
+        for _ in range(40):
+            assert (await cluster.operators[WESTHAVEN].get_status()).sites[NORTHMOOR].stale
+            await asyncio.sleep(0.1)
+
+    run_cluster(run_script, Settings())
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_store_that_is_suspended_across_a_restore_deletes_no_accepted_pack(is_cancelled):
     async def run_script(cluster):

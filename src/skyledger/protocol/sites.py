@@ -114,6 +114,7 @@ class SiteReport(Message, frozen=True):
 class AgedReport(Message, frozen=True):
     report: SiteReport
     age_s: float
+    sender_time: float | None = None  # The monotonic clock that measured `age_s`, in replies to other sites.
 
 
 class Offer(Message, frozen=True):

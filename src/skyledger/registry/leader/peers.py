@@ -12,6 +12,7 @@ from skyledger.registry.fence_timer import FenceTimer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.elections import ElectionMonitor
 from skyledger.registry.leader.ledger_link import LedgerLink
+from skyledger.registry.relay_clock import RelayClock
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline
 from skyledger.system.events import EventSource
@@ -24,6 +25,16 @@ PEER_TIMEOUT_S = 2.0  # A site whose latest report is older gets no offers, bloc
 MAX_FULLY_RELAYED_PEERS = 2
 MAX_DIRECT_REPORT_AGE_S = 1.0
 QUORUM_TIMEOUT_S = 30.0  # If only a site's leader lacks the ledger, it hands over within this time.
+
+
+def _date_relayed_report(aged: AgedReport, sent_at: float, clock: RelayClock) -> float | None:
+    """Return the report's local time, or None if only its relay's stated age would make its site live."""
+    stated_at = sent_at - aged.age_s
+    if aged.sender_time is None:  # An earlier release.
+        return stated_at
+    if (earliest_at := clock.find_earliest_local_time(aged.sender_time - aged.age_s)) is not None:
+        return min(stated_at, earliest_at)
+    return stated_at if aged.age_s > PEER_TIMEOUT_S else None
 
 
 class Peers:
@@ -42,6 +53,7 @@ class Peers:
         self._leaders = {site: context.cluster.list_nodes(site, Role.REGISTRY)[0] for site in self._reports}
         self._answered_at = dict.fromkeys(self._reports, float("-inf"))
         self._connected_nodes: set[str] = set()  # Their latest poll had a report, or expired while connected.
+        self._relay_clocks: dict[str, RelayClock] = {}  # By node.
         self._elections = {site: ElectionMonitor(context, site) for site in self._reports}
         self._unanswered_sites = self._reports.keys() - context.machine.silent_seconds.keys()
         self._all_sites_answered = asyncio.Event()
@@ -141,21 +153,25 @@ class Peers:
             if error.code == ErrorCode.NOT_LEADER and not self.is_live(site):
                 self._elections[site].record_not_leader(node)
             raise
-        if not all(self._is_admitted(aged.report) for aged in aged_reports if aged.report.site == site):
+        own = next(aged for aged in aged_reports if aged.report.site == site)
+        if not self._is_admitted(own.report):
             return
+        clock = self._update_relay_clock(node, own, sent_at)
         self._connected_nodes.add(node)
         self._leaders[site], self._answered_at[site] = node, get_time()
         is_witness = self._hears_ledger_majority(site)
         for aged in aged_reports:
-            subject, reported_at = aged.report.site, sent_at - aged.age_s
+            if (subject := aged.report.site) not in self._reports:
+                continue
+            reported_at = sent_at if aged is own else _date_relayed_report(aged, sent_at, clock)
             if (
-                subject in self._reports
+                reported_at is not None
                 and self._is_admitted(aged.report)
                 and self._is_newer(aged.report, reported_at)
             ):
                 self._record_report(aged.report, reported_at)
-            if subject in self._reports and subject != site and is_witness:
-                self._fence_timers[subject].record_observation(get_time() - reported_at, get_time())
+            if subject != site and is_witness:  # The stated age is never too high, so it fences no live site.
+                self._fence_timers[subject].record_observation(get_time() - sent_at + aged.age_s, get_time())
         if site in self._context.cluster.voting_sites and self._reports[site].ledger_age_s <= PEER_TIMEOUT_S:
             self._link.suggest_member(node)
         self._unanswered_sites.discard(site)
@@ -163,6 +179,14 @@ class Peers:
             self._all_sites_answered.set()
         self._update_quorum_timers()
         self.reports_received.emit()
+
+    def _update_relay_clock(self, node: str, own: AgedReport, sent_at: float) -> RelayClock:
+        clock, term = self._relay_clocks.get(node), own.report.version[0]
+        if clock is None or clock.term != term:  # The node may have rebooted.
+            clock = self._relay_clocks[node] = RelayClock(term)
+        if own.sender_time is not None:
+            clock.record_reading(own.sender_time, sent_at)
+        return clock
 
     def _is_admitted(self, report: SiteReport) -> bool:
         """R25.1: the old machines of a rebuilt site may answer at its addresses."""

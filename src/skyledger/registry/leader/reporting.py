@@ -95,8 +95,8 @@ class Reporter:
         return reports
 
     async def get_reports(self, caller: Identity, omitted_sites: list[str]) -> list[AgedReport]:
-        omitted = {caller.site, *omitted_sites}
-        return [aged for site, aged in self.collect_reports().items() if site not in omitted]
+        omitted, reports, now = {caller.site, *omitted_sites}, self.collect_reports(), get_time()
+        return [replace(aged, sender_time=now) for site, aged in reports.items() if site not in omitted]
 
     def _build_report(self) -> SiteReport:
         context, campaign = self._context, self._context.machine.latest_campaign
