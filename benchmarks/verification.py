@@ -25,9 +25,9 @@ from skyledger.plan.plan import Plan
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.release import AcceptedBlock, ExpectedBlock, ShardAudit
 from skyledger.protocol.storage import SealRequest
-from skyledger.release.audit.shard import verify_shard
 from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.sources import StoreSource
+from skyledger.release.verification.shard import verify_shard
 from skyledger.system.process import tune_process
 
 CAMPAIGN, SITE, PLAN_DIGEST, OUTPUT = "benchmark", "lyra", bytes(32), b"output"

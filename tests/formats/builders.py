@@ -7,8 +7,10 @@ import pyarrow as pa
 
 from skyledger.config.pipeline import PipelineConfig, SyntheticPipeline, resolve_pipeline
 from skyledger.formats.rows import Outcomes, Provenance, build_completion
+from skyledger.formats.table_leaves import encode_table_leaves, index_returned_objects
 from skyledger.protocol.files import hash_manifests
 from skyledger.protocol.storage import SealRequest
+from skyledger.specs.pipeline import REFERENCE_COLUMN
 from tests.stages import IMAGE_STAGE, PATCH_STAGE
 
 PIPELINE = resolve_pipeline(PipelineConfig(synthetic=SyntheticPipeline()))
@@ -60,3 +62,10 @@ def make_seal_request(job_count: int, *, stage=IMAGE_STAGE, inputs=()) -> SealRe
     return SealRequest(
         "dr1", BLOCK, EPOCH, "lyra", stage, job_count, b"p" * 32, PIPELINE, list(inputs), [], []
     )
+
+
+def encode_table_leaf(table, catalog, patch, order):
+    """`catalog` is the table that the job gave to `encode_leaf`."""
+    is_dependent = REFERENCE_COLUMN in table.schema.names
+    objects = index_returned_objects(catalog, patch, order) if is_dependent else None
+    return encode_table_leaves(table, objects, patch, order, allows_unlocated=False).leaf

@@ -6,8 +6,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from skyledger.formats.catalog import encode_leaf
-from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.plan.healpix import compute_positions
+from tests.formats.builders import encode_table_leaf
 
 PATCH, ORDER = 77_777, 9
 RA, DEC = compute_positions(PATCH + np.arange(20) % 2, ORDER, *np.random.default_rng(0).random((2, 20)))

@@ -8,8 +8,8 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.mapped import read_mapped_plan, write_mapped_plan
 from skyledger.plan.search import compute_separations
-from skyledger.release.audit.job_keys import HASH_MODULUS, describe_stage_keys, hash_block_keys
 from skyledger.release.trace.relations import JobRelations
+from skyledger.release.verification.job_keys import HASH_MODULUS, describe_stage_keys, hash_block_keys
 from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 from tests.plan.plans import build_table_plan

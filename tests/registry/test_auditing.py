@@ -2,8 +2,8 @@ import asyncio
 from unittest.mock import AsyncMock, MagicMock
 
 from skyledger.protocol.storage import Availability
-from skyledger.registry.audit import RepairResult
 from skyledger.registry.leader import auditing
+from skyledger.registry.replica_checks import RepairResult
 from tests.ledger.fixtures import BORDER, I0, I1, NORTHMOOR, build_seal
 from tests.registry.fixtures import SiteHarness
 from tests.store.harness import simulate_test

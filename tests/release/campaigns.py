@@ -20,7 +20,6 @@ from skyledger.config.pipeline import PipelineConfig, StageConfig
 from skyledger.formats.catalog import encode_leaf
 from skyledger.formats.rows import Outcomes, Provenance, build_completion
 from skyledger.formats.sealing import build_manifest
-from skyledger.formats.table_leaves import encode_table_leaf
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.state import Ledger
 from skyledger.ledger.view import build_status
@@ -43,6 +42,7 @@ from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.release.service import ReleaseService
 from skyledger.store.client import StoreClient
+from tests.formats.builders import encode_table_leaf
 
 NAME = "dr1"
 SITES = ("lyra", "westhaven", "northmoor")

@@ -17,10 +17,10 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.records import BlockRecord
 from skyledger.release import layout
-from skyledger.release.audit.leaves import check_leaf
 from skyledger.release.collection import parquet
 from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.publish import publish_release
+from skyledger.release.verification.leaves import check_leaf
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
 from tests.release.campaigns import PATCH_ORDER, ROWS_PER_PATCH, FakeCampaign

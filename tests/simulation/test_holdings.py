@@ -15,9 +15,9 @@ from skyledger.protocol.sites import OFFER_BLOCK
 from skyledger.protocol.storage import SEND_HEARTBEAT, Availability
 from skyledger.protocol.store import FETCH_RANGES, PUT_PIECES, READ_RANGES, REPAIR_PIECES
 from skyledger.protocol.work import REPORT_WORK
-from skyledger.registry.audit import RepairResult
 from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.repair import Repairer
+from skyledger.registry.replica_checks import RepairResult
 from tests.simulation import hosts
 from tests.simulation.scripting import count_done_jobs, simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN, Settings

@@ -124,12 +124,12 @@ def test_only_an_intact_copy_is_lent_again(tmp_path):
     column, path = FileColumn(tmp_path, np.array([6])), tmp_path / "input"
     column.file_numbers[0] = 7
     (tmp_path / "7").write_bytes(b"pixels")
-    column.lend_copy(0, path)
+    column.create_copy(0, path)
     for contents, is_lent_again in ((b"pixels", True), (b"pixelz", False), (b"pixels!", False)):
         path.write_bytes(contents)
         os.utime(path, (0, 0))
         column.reclaim_copy(0, path)
-        column.lend_copy(0, path)
+        column.create_copy(0, path)
         assert (path.read_bytes(), path.stat().st_mtime == 0) == (b"pixels", is_lent_again)
 
 

@@ -231,7 +231,7 @@ def serve_worker(
         pin_process(core)
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
     from skyledger.worker.loading import CampaignLoader
-    from skyledger.worker.packing import WorkerPack
+    from skyledger.worker.packing import WorkerGroupRunner
     from skyledger.worker.processes.runner import AttemptRunner, open_shared_runner
     from skyledger.worker.service import run_worker
 
@@ -299,7 +299,7 @@ def serve_worker(
                 resources.memory_mib,
                 allows_in_worker=not cluster.sites[site].uses_s3,
             ) as runner:
-                pack = WorkerPack(partial(run_packed_worker, credentials, runner))
+                pack = WorkerGroupRunner(partial(run_packed_worker, credentials, runner))
                 loop.add_signal_handler(signal.SIGRTMIN, pack.replace_oldest_worker)
                 await pack.run(worker_count)
 

@@ -31,11 +31,11 @@ from skyledger.protocol.operator import CampaignRecords, Status
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.protocol.software import Waivers
 from skyledger.release.accounting.descriptions import describe_row_accounts
-from skyledger.release.audit.release import VerificationReport
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.publish import (
     check_release,
 )
+from skyledger.release.verification.release import VerificationReport
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import Progress, verify_stored_release
 from skyledger.system.errors import InputError

@@ -86,14 +86,6 @@ def index_leaf_objects(contents: Buffer, patch: int) -> Objects:
     return Objects("object_id", first_id, rows.select(["ra", "dec"]), cells, first_id + np.arange(len(cells)))
 
 
-def encode_table_leaf(table: pa.Table, catalog: pa.Table, patch: int, order: int) -> Leaf:
-    """`catalog` is the table that the job gave to `encode_leaf`. Raises `ValueError` for an invalid table."""
-    objects = (
-        index_returned_objects(catalog, patch, order) if REFERENCE_COLUMN in table.schema.names else None
-    )
-    return encode_table_leaves(table, objects, patch, order, allows_unlocated=False).leaf
-
-
 def encode_table_leaves(
     table: pa.Table, objects: Objects | None, patch: int, order: int, *, allows_unlocated: bool
 ) -> TableLeaves:
@@ -186,7 +178,7 @@ def is_dependent_table(table: str, schema: pa.Schema) -> bool:
 
 
 def unify_leaf_schemas(schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, int]) -> pa.Schema:
-    """Like `unify_schemas`, but match the columns that `encode_table_leaf` added by meaning, not by name."""
+    """Like `unify_schemas`, but match the columns that the encoder added by meaning, not by name."""
     patches = {_has_object_ids(schema): patch for patch, schema in schemas.items()}
     if len(patches) > 1:
         raise ValueError(

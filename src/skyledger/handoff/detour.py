@@ -10,7 +10,7 @@ MIN_RETRY_DELAY_S = 30.0
 MAX_RETRY_DELAY_S = 600.0
 
 
-class DetourPolicy:
+class RelayPolicy:
     """Tries the detour with real transfers while the backlog is long, and keeps it while it is faster."""
 
     def __init__(self) -> None:

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from skyledger.config.cluster import MIN_PACK_COPIES
-from skyledger.handoff.detour import DetourPolicy
+from skyledger.handoff.detour import RelayPolicy
 from skyledger.handoff.queue import Download, DownloadQueue, Extent
 from skyledger.handoff.window import Window, WindowState
 from skyledger.net.health import SiteHealth
@@ -54,7 +54,7 @@ class LinkScheduler:
         self.sources: defaultdict[str, Source] = defaultdict(Source)
         self.windows = {False: Window(), True: Window()}  # By `is_detour`.
         self.is_sender_capped = False  # The sender's cap has delayed a request since `plan_requests`.
-        self._detour = DetourPolicy()
+        self._detour = RelayPolicy()
         self._requests: dict[Request, None] = {}  # In flight, oldest first.
         self._health = health
         self._credit_bytes = math.inf

@@ -69,12 +69,12 @@ class InputColumn(ABC):
     @abstractmethod
     def copy_value(self, image: int, path: str | Path) -> None: ...
 
-    def lend_copy(self, image: int, path: Path) -> None:
+    def create_copy(self, image: int, path: Path) -> None:
         """Make `path` a regular file with the value, for one job alone."""
         self.copy_value(image, path)
 
     def reclaim_copy(self, image: int, path: Path) -> None:
-        """Remove the file of `lend_copy`, which the job may have changed."""
+        """Remove the file of `create_copy`, which the job may have changed."""
         path.unlink()
 
 
@@ -145,7 +145,7 @@ class FileColumn(InputColumn):
     def copy_value(self, image: int, path: str | Path) -> None:
         shutil.copyfile(self._get_path(image), path)
 
-    def lend_copy(self, image: int, path: Path) -> None:
+    def create_copy(self, image: int, path: Path) -> None:
         original = self._get_path(image)
         with contextlib.suppress(OSError):
             original.with_suffix(SPARE_SUFFIX).rename(path)  # Only one of several jobs succeeds.

@@ -48,7 +48,7 @@ class InputCopies:
         return InputCopies, (self._directory if self.parent_directory else "",)
 
     def create_file(self, column: InputColumn, image: int, path: Path) -> None:
-        column.lend_copy(image, path)
+        column.create_copy(image, path)
         path.chmod(0o644)
         self._paths[column, image] = path
 

@@ -161,7 +161,7 @@ class StageTotal(NamedTuple):
     stage: str
     job_count: int
     run_job_count: int  # Neither excluded, reused nor adopted.
-    key_hash: int  # See `release.audit.job_keys`.
+    key_hash: int  # See `release.verification.job_keys`.
     table_row_counts: dict[str, int]  # For each of the stage's `tables`.
 
 

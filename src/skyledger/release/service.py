@@ -33,7 +33,6 @@ from skyledger.protocol.release import (
 )
 from skyledger.protocol.software import COMPARE_SOFTWARE
 from skyledger.release.accounting.comparing import compare_rows
-from skyledger.release.audit.shard import verify_shard
 from skyledger.release.building import build_release
 from skyledger.release.environments import list_environments
 from skyledger.release.external_inputs import collect_entries, find_stored_conflict, index_stored_manifests
@@ -41,6 +40,7 @@ from skyledger.release.leaf_index import index_leaves
 from skyledger.release.reasons import find_sealed_credentials
 from skyledger.release.software_comparison import RunningComparison
 from skyledger.release.sources import StoreSource
+from skyledger.release.verification.shard import verify_shard
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 

@@ -20,16 +20,6 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import decode_plan
 from skyledger.protocol.release import AuditResult, ShardAudit
 from skyledger.release import hats, layout
-from skyledger.release.audit.comparison import PARSE_ERRORS, VerificationError, check_value, raise_problems
-from skyledger.release.audit.release import (
-    ReleaseAuditor,
-    VerificationReport,
-    check_root_digest,
-    decode_document,
-    parse_root_digest,
-)
-from skyledger.release.audit.shard import verify_shard
-from skyledger.release.audit.software import compare_software
 from skyledger.release.checksums import compare_checksums, hash_files, list_files, read_checksums
 from skyledger.release.collection.deriving import METADATA_NAME, STATISTICS_NAME, build_metadata
 from skyledger.release.collection.directory import (
@@ -47,6 +37,21 @@ from skyledger.release.external_inputs import find_exported_conflict
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.partitioned_index import TemporaryFileError
 from skyledger.release.sources import DirectorySource
+from skyledger.release.verification.comparison import (
+    PARSE_ERRORS,
+    VerificationError,
+    check_value,
+    raise_problems,
+)
+from skyledger.release.verification.release import (
+    ReleaseAuditor,
+    VerificationReport,
+    check_root_digest,
+    decode_document,
+    parse_root_digest,
+)
+from skyledger.release.verification.shard import verify_shard
+from skyledger.release.verification.software import compare_software
 from skyledger.store.concurrency import split_batches
 from skyledger.system.errors import InputError
 from skyledger.system.process import count_cores

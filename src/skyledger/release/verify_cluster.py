@@ -23,18 +23,18 @@ from skyledger.release.accepted import (
     list_accepted_blocks,
     list_root_checksums,
 )
-from skyledger.release.audit.comparison import VerificationError
-from skyledger.release.audit.release import (
+from skyledger.release.candidate import load_release_root
+from skyledger.release.external_inputs import find_stored_conflict
+from skyledger.release.fanout import StoreTask, run_store_tasks
+from skyledger.release.software_comparison import add_stored_uses
+from skyledger.release.verification.comparison import VerificationError
+from skyledger.release.verification.release import (
     ReleaseAuditor,
     VerificationReport,
     check_root_digest,
     parse_root_digest,
 )
-from skyledger.release.audit.software import compare_software
-from skyledger.release.candidate import load_release_root
-from skyledger.release.external_inputs import find_stored_conflict
-from skyledger.release.fanout import StoreTask, run_store_tasks
-from skyledger.release.software_comparison import add_stored_uses
+from skyledger.release.verification.software import compare_software
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 
-class WorkerPack:
+class WorkerGroupRunner:
     def __init__(self, run_worker: Callable[[int], Coroutine[Any, Any, None]]) -> None:
         """`run_worker` takes an index that is unique in this process."""
         self._run_worker = run_worker

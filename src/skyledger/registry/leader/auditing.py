@@ -11,13 +11,13 @@ from skyledger.protocol.ledger import CampaignDelta, LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import Availability
 from skyledger.protocol.work import Completion, StoreGeneration
-from skyledger.registry.audit import CampaignAudit, CheckQueue
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockSealed, Entry, StoresAudited
 from skyledger.registry.holdings import DOCUMENTS_BLOCK, find_required_blocks, select_blocks_with_results
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
+from skyledger.registry.replica_checks import CampaignAudit, CheckQueue
 from skyledger.system.events import EventSource
 
 AUDIT_INTERVAL_S = 1.0

@@ -13,7 +13,6 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import REQUIRED_SITE_COUNT, MoveReason
 from skyledger.protocol.storage import Availability, BlockFiles, Purpose
 from skyledger.protocol.store import PACK_KINDS
-from skyledger.registry.audit import RepairResult
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.holdings import DOCUMENTS_BLOCK, LOCAL_FETCH_OPTIONS, BlockHoldings, describe_holdings
@@ -23,6 +22,7 @@ from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.replication import BlockReplicator, describe_block_files, describe_loss
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.registry.repair_shares import MAX_UNDIVIDED_SITES, RepairShares
+from skyledger.registry.replica_checks import RepairResult
 from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
 

@@ -20,7 +20,7 @@ class RecordPoll(NamedTuple):
     answers: dict[str, tuple[str, ...]]  # By worker.
 
 
-class EvidenceTable:
+class WorkerEnvironmentTable:
     """Lists the workers that are not late and have no problem."""
 
     def __init__(self) -> None:

@@ -11,7 +11,7 @@ from pyroaring import BitMap
 
 from skyledger.protocol.resources import NO_RESOURCES, Resources, count_concurrent_jobs
 from skyledger.protocol.work import Backlog, PollRequest
-from skyledger.registry.scheduling.evidence import EvidenceTable
+from skyledger.registry.scheduling.evidence import WorkerEnvironmentTable
 from skyledger.registry.scheduling.sessions import Session
 
 # One process prepares the inputs and encodes the results of all its slots. With this many, that limits a
@@ -147,7 +147,7 @@ class LeaseTable:
         self.job_count = 0  # The total over all leases.
         self.unfinished_counts = Counter[str]()  # By stage.
         self.live_workers: dict[WorkerCondition, dict[str, None]] = {}  # The workers that are not late.
-        self.evidence = EvidenceTable()
+        self.evidence = WorkerEnvironmentTable()
         self.copies: dict[int, ActiveLease] = {}
         self._by_block: dict[int, _BlockLeases] = {}
 

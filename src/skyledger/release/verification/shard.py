@@ -19,13 +19,13 @@ from skyledger.protocol.release import AuditResult, ShardAudit
 from skyledger.release import layout
 from skyledger.release.accepted import BATCH_BYTES
 from skyledger.release.archives import ArchivePart, split_archives
-from skyledger.release.audit.comparison import PARSE_ERRORS, check_value
-from skyledger.release.audit.leaves import check_leaf
-from skyledger.release.audit.manifests import ManifestAuditor
 from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.layout import PublishedOutput
 from skyledger.release.leaf_index import list_leaves
 from skyledger.release.sources import ReleaseSource
+from skyledger.release.verification.comparison import PARSE_ERRORS, check_value
+from skyledger.release.verification.leaves import check_leaf
+from skyledger.release.verification.manifests import ManifestAuditor
 from skyledger.specs.stages import Stage
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import process_items

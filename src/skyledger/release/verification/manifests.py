@@ -15,9 +15,9 @@ from skyledger.formats.software import count_uses
 from skyledger.plan.arrays import BoolArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.release import AuditResult, ShardAudit, StageTotal
-from skyledger.release.audit.comparison import check_column, check_value
-from skyledger.release.audit.job_keys import hash_block_keys
 from skyledger.release.environments import list_use_totals
+from skyledger.release.verification.comparison import check_column, check_value
+from skyledger.release.verification.job_keys import hash_block_keys
 from skyledger.specs.stages import Stage
 
 

@@ -15,9 +15,6 @@ from skyledger.plan.plan import Plan
 from skyledger.protocol.release import AuditResult, ExpectedBlock, ShardAudit
 from skyledger.protocol.software import SoftwareUse
 from skyledger.release import hats, layout
-from skyledger.release.audit.comparison import VerificationError, raise_problems
-from skyledger.release.audit.job_keys import HASH_MODULUS, describe_stage_keys
-from skyledger.release.audit.software import check_software_report
 from skyledger.release.checksums import compare_checksums
 from skyledger.release.collection.flat import FlatTable
 from skyledger.release.collection.model import (
@@ -31,6 +28,9 @@ from skyledger.release.layout import ReleaseSummary
 from skyledger.release.leaf_index import merge_leaf_records
 from skyledger.release.operations import Operations, check_operations, list_valid_versions
 from skyledger.release.ownership import Ownership, check_history
+from skyledger.release.verification.comparison import VerificationError, raise_problems
+from skyledger.release.verification.job_keys import HASH_MODULUS, describe_stage_keys
+from skyledger.release.verification.software import check_software_report
 from skyledger.specs.pipeline import UNLOCATED_SUFFIX
 from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError

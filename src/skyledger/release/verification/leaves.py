@@ -11,8 +11,8 @@ from skyledger.formats.table_leaves import get_position_columns, is_dependent_ta
 from skyledger.plan.healpix import compute_cell_side, compute_cells, compute_centers
 from skyledger.plan.sphere import compute_lengths, compute_unit_vectors, quantize_angles
 from skyledger.protocol.release import OBJECTS_PER_PATCH
-from skyledger.release.audit.comparison import check_column, check_value
 from skyledger.release.collection.model import CollectionSettings
+from skyledger.release.verification.comparison import check_column, check_value
 from skyledger.system.disk import Buffer
 
 # Another machine's libm may assign a position to an adjacent cell.

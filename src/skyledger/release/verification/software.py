@@ -8,10 +8,10 @@ from skyledger.net.rpc import RpcError
 from skyledger.protocol.release import UseTotal
 from skyledger.protocol.software import FindingKind, list_comparison_rules
 from skyledger.release import layout
-from skyledger.release.audit.comparison import VerificationError, raise_problems
 from skyledger.release.environments import SoftwareReport, describe_totals
 from skyledger.release.operations import Operations
 from skyledger.release.software_comparison import SoftwareComparison
+from skyledger.release.verification.comparison import VerificationError, raise_problems
 
 
 def check_software_report(report: SoftwareReport, totals: Iterable[UseTotal]) -> None:
