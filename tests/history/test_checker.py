@@ -1,6 +1,7 @@
 import subprocess
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -137,6 +138,21 @@ def grant_job_after_probe(
         example.replies["exhausted poll"]["leases"] = [build_lease(1, 2, attempt=3)]
 
     return edit_example
+
+
+def rebuild_site_before(example: Example, poll: str) -> None:
+    """Insert the marks of a rebuild of westhaven between the ticks of `poll` and the previous event."""
+    index = next(index for index, event in enumerate(example.events) if event.data is example.requests[poll])
+    data = {"id": "rebuild", "fault": {"action": "destroy_site", "site": "westhaven"}}
+    example.events[index:index] = [
+        replace(example.events[index], kind="fault", tick=index - 0.5, data=data | {"phase": phase})
+        for phase in ("begin", "end")
+    ]
+
+
+def grant_job_after_probe_and_rebuild(example: Example) -> None:
+    grant_job_after_probe("updated poll", 1, {})(example)
+    rebuild_site_before(example, "running jobs")
 
 
 def edit_fault(**fields: object) -> Callable[[Example], object]:
@@ -299,6 +315,7 @@ VIOLATIONS: dict[str, dict[str, Callable[[Example], object]]] = {
         "lease after another stage's probe": grant_job_after_probe("second attempt", 0, {}),
         "lease after another site's probe": grant_job_after_probe("poll", 1, {}),
         "lease after the machine recovered": grant_job_after_probe("updated poll", 1, {"updated poll": 8}),
+        "lease after a probe of the site before its rebuild": grant_job_after_probe_and_rebuild,
         "probe of an exhausted job": edit_reply(
             "exhausted poll", leases=[build_lease(1, 2) | {"is_probe": True, "lease_id": 7}]
         ),
@@ -403,6 +420,14 @@ def test_lease_after_a_failed_probe_is_accepted() -> None:
     example = Example()
     grant_job_after_probe("second attempt", 1, {})(example)
     assert example.list_failed_checks() == set()
+
+
+def test_success_before_a_rebuild_does_not_end_a_failed_probe_with_a_lower_lease_id() -> None:
+    example = Example()
+    grant_job_after_probe("second attempt", 1, {"updated poll": 8})(example)
+    assert example.list_failed_checks() == {"check_exhausted_leases"}
+    rebuild_site_before(example, "running jobs")
+    assert "check_exhausted_leases" not in example.list_failed_checks()
 
 
 def test_later_grant_with_the_same_lease_id_does_not_move_a_poll() -> None:

@@ -120,6 +120,14 @@ class History:
                 self.calls[call.request.data["method"]].append(call)
         self.completions = [item for call in self.calls["work.report"] for item in list_completions(call)]
 
+    def count_rebuilds(self, event: Event) -> int:
+        """Return how often the site of `event` was rebuilt before it. A rebuild restarts every process."""
+        faults = (
+            fault for fault in self.faults if (fault.action, fault.site) == ("destroy_site", event.site)
+        )
+        ends = (fault.marks.get((event.machine, "end")) for fault in faults)
+        return sum(end.precedes(event) for end in ends if end)
+
     def list_replies(self, method: str) -> list[tuple[Call, dict[str, Any]]]:
         return [(call, call.reply.data) for call in self.calls[method] if call.reply]
 

@@ -9,12 +9,14 @@ from tests.history.checker.release import Release
 
 class MachineStage(NamedTuple):
     site: str  # All sites of a testbed may share one host name.
+    rebuild_count: int  # A rebuilt site's registry knows no earlier probe, and repeats lease ids.
     machine: str | None
     stage: str
 
 
 class ProbeTable:
     def __init__(self, history: History, release: Release) -> None:
+        self._history = history
         requests = [call.request for call in history.calls["work.poll"]]
         self._machines = {event.process: event.data.get("machine") for event in requests}
         self._stages = {index: block.stage for index, block in release.blocks.items()}
@@ -22,13 +24,13 @@ class ProbeTable:
         self._probes: defaultdict[MachineStage, dict[int, Call]] = defaultdict(dict)
         self._successes: defaultdict[MachineStage, dict[int, Call]] = defaultdict(dict)
         grants = history.list_job_leases()
-        blocks = {(call.request.site, lease.get("lease_id")): lease["block"] for call, lease in grants}
+        blocks = {self._identify_lease(call, lease.get("lease_id")): lease["block"] for call, lease in grants}
         for call, lease in grants:
             if lease.get("is_probe"):
                 self._probes[self._build_key(call, lease["block"])][lease["lease_id"]] = call
             # Only a reply with leases certainly comes from the leader, which has then received the request.
             for lease_id in call.request.data.get("succeeded_lease_ids", ()):
-                if (block := blocks.get((call.request.site, lease_id))) is not None:
+                if (block := blocks.get(self._identify_lease(call, lease_id))) is not None:
                     self._successes[self._build_key(call, block)].setdefault(lease_id, call)
 
     def may_refund(self, report: Call, block: int, call: Call) -> bool:
@@ -51,5 +53,9 @@ class ProbeTable:
         )
 
     def _build_key(self, call: Call, block: int) -> MachineStage:
-        machine = self._machines.get(call.request.process)
-        return MachineStage(call.request.site, machine, self._stages.get(block, ""))
+        request, stage = call.request, self._stages.get(block, "")
+        machine = self._machines.get(request.process)
+        return MachineStage(request.site, self._history.count_rebuilds(request), machine, stage)
+
+    def _identify_lease(self, call: Call, lease_id: int | None) -> tuple[str, int, int | None]:
+        return call.request.site, self._history.count_rebuilds(call.request), lease_id
