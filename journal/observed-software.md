@@ -92,10 +92,12 @@ System calls cannot distinguish that from `[ -e bad_amplifier ]`, so every rule 
 | --- | --- |
 | An attempt depends on a path's final state | Rejected: a job that used a default and later saw the file would be reused |
 | Any unread empty file only warns | Rejected: it publishes when one machine has a flag file and another does not |
-| Only an unread empty file that an accepted attempt saw appear | Chosen. That attempt is opaque, so reuse stays sound |
+| Only an unread empty file that an accepted attempt saw appear | Built first. A flag file that was created between two probes of one attempt then only warned |
+| The same, after at least three failed probes | Built second. A flag that a job tests in a loop still gave a mixed release |
+| No exception: the attempt is discarded, and two states conflict | Chosen. It deleted 90 lines |
 
-A flag file that was created between two probes of one attempt then only warned. The release is now refused unless some attempt missed the file three times before it appeared.
-What remains is a flag that a job tests in a loop. Refusing that too would refuse every pipeline that waits for either of two files, as the history checkers do.
+A pipeline that waits for one file still publishes with no key: the waiting attempts run again, and then all have seen one state.
+One that waits for either of two files is refused until `unchecked_inputs` lists them, and both messages say so. Lock files that jobs create never needed the exception.
 
 ## Wrong guesses
 

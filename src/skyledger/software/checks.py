@@ -12,7 +12,6 @@ from typing import NamedTuple
 from skyledger.software.aliases import build_alias_facts
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher, HashedFile
-from skyledger.software.markers import list_invalid_markers
 from skyledger.software.observations import Observation, add_facts
 from skyledger.software.records import Facts, Record, build_record, format_name, is_own_name
 from skyledger.system.file_versions import get_file_version
@@ -69,7 +68,7 @@ class AttemptChecker:
                 facts: Facts = dict(self._context.declared_facts)
                 changed_names = [name for item in layers for name in add_facts(facts, item.facts)]
                 facts |= build_alias_facts(facts, self._context)
-                merged = _MergedFacts(build_record(facts), changed_names + list_invalid_markers(facts))
+                merged = _MergedFacts(build_record(facts), changed_names)
             self._merged_facts[key] = merged
             if len(self._merged_facts) > MAX_CACHED_RECORD_COUNT:
                 del self._merged_facts[next(iter(self._merged_facts))]

@@ -15,7 +15,6 @@ from skyledger.software.evaluation import (
     evaluate_fact,
 )
 from skyledger.software.exclusions import CREATED_DIRECTORIES
-from skyledger.software.markers import record_appearance
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
 from skyledger.software.records import ABSENT, MAX_FACT_COUNT, OWN_LABELS, Facts, is_own_name
@@ -67,8 +66,7 @@ class FactCollector:
             or ((value in _DIRECTORY_VALUES or value == name) and self._selector.is_ancestor(path))
         ):
             return
-        key = aspect, name
-        if self._facts.setdefault(key, value) != value and not record_appearance(self._facts, key, value):
+        if self._facts.setdefault((aspect, name), value) != value:
             if aspect in LISTING_SUFFIXES:
                 self._modified_directories.add(path)
             elif aspect != "size":  # Other jobs append to a log. The check covers a file that was read.

@@ -4,7 +4,6 @@ import hashlib
 from collections.abc import Mapping
 
 from skyledger.software.digests import HashedFile
-from skyledger.software.markers import record_appearance
 from skyledger.software.records import FactKey
 
 
@@ -35,9 +34,6 @@ def merge_observations(first: Observation, *others: Observation) -> Observation:
         return first
     facts, read_files, changed_names = dict(first.facts), dict(first.read_files), set(first.changed_names)
     for other in others:
-        for key, value in other.facts.items():
-            if key in facts:
-                record_appearance(facts, key, value)
         changed_names |= other.changed_names.union(add_facts(facts, other.facts))
         for path, file in other.read_files.items():
             read_files.setdefault(path, file)  # If the versions differ, the check rejects the earlier one.

@@ -5,7 +5,6 @@ import errno
 import os
 import re
 import stat
-from collections import Counter
 from collections.abc import Iterable
 
 from skyledger.software.bytecode import BytecodeRule
@@ -27,11 +26,10 @@ from skyledger.software.evaluation import (
 )
 from skyledger.software.exclusions import KERNEL_PATH
 from skyledger.software.kernel import Tracee, get_architecture
-from skyledger.software.markers import MIN_POLL_COUNT
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
 from skyledger.software.recent import RecentSet
-from skyledger.software.records import ABSENT, MAX_FACT_COUNT
+from skyledger.software.records import ABSENT
 from skyledger.software.sockets import SocketMonitor
 from skyledger.software.system_calls import AT_SYMLINK_NOFOLLOW, SystemCall
 from skyledger.system.file_versions import FileVersion, get_file_version
@@ -68,7 +66,6 @@ class Recorder:
         self._listings: dict[int, dict[str, Listing]] = {}  # By thread, until their aspect is known.
         self._last_statuses: dict[int, tuple[str, FileStatus]] = {}  # By thread, if its last call was `stat`.
         self._link_targets = RecentSet[tuple[str, str]](MAX_LINKED_FILE_COUNT)  # Each path and its real path.
-        self._miss_counts = Counter[str]()  # Of the job's `stat` calls, by path.
         self._reader_pids: set[int] = set()
         self._read_count = 0
 
@@ -92,8 +89,6 @@ class Recorder:
         finally:
             self._collector = FactCollector(self._context, self._selector, self._hasher)
             self._read_count = 0
-            if ends_job or len(self._miss_counts) > MAX_FACT_COUNT:
-                self._miss_counts.clear()
 
     def add_opaque_fact(self, name: str, cause: str) -> None:
         self._collector.add_opaque_fact(name, cause)
@@ -340,13 +335,10 @@ class Recorder:
                     self._last_statuses[tracee.pid] = path, status
                 if stat.S_ISREG(status.mode):
                     collector.add_fact("size", path, str(status.version[0]))
-                    if self._miss_counts[path] >= MIN_POLL_COUNT:
-                        collector.add_fact("polled", path, "")
                     if path.endswith(".py"):
                         self._bytecode.note_source(tracee.pid, path, status.version)
                 return
         if result == -errno.ENOENT and operation not in ("rename", "link"):
-            self._miss_counts[path] += operation == "stat"
             self._record_absence(tracee, call, path)
             return
         collector.add_fact("type", path)

@@ -1,0 +1,60 @@
+"""Empty files that jobs test. System calls do not show whether one is a setting or the end of a wait."""
+
+import pytest
+
+from skyledger.software.checks import AttemptChecker
+from skyledger.software.context import Context
+from skyledger.software.observations import Observation, merge_observations
+from tests.software.attempts import PAUSE, list_conflicts, requires_tracing
+
+
+def run_polling_jobs(site, name, probe_count):
+    """Return the attempts before, during and after the creation of the file."""
+    probes = " || ".join([f"[ -e $ROOT/{name} ]"] * probe_count)
+    source = f"{probes} || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ]"
+    early = site.run_job(source, job_number=2)
+    straddling = site.run_job(source, lambda _: site.write_files({name: ""}))
+    return early, straddling, site.run_job(source)
+
+
+@requires_tracing
+@pytest.mark.parametrize("probe_count", [1, 16])
+def test_flag_that_appears_discards_the_attempt_and_is_a_conflict(site, probe_count):
+    early, straddling, late = run_polling_jobs(site, "flag", probe_count)
+    expected = [f"{site.root}/flag"]
+    assert (early.discard_reasons, straddling.discard_reasons, late.discard_reasons) == ([], expected, [])
+    assert list_conflicts(early.record, straddling.record, late.record) == expected
+
+
+@requires_tracing
+def test_job_may_wait_for_an_unchecked_file(site):
+    site.unchecked = (f"{site.root}/ready",)
+    attempts = run_polling_jobs(site, "ready", 16)
+    assert [(item.discard_reasons, site.list_stale_names(item)) for item in attempts] == [([], [])] * 3
+    assert list_conflicts(*(item.record for item in attempts)) == []
+
+
+@requires_tracing
+@pytest.mark.parametrize(
+    "source",
+    [
+        "flock $ROOT/lock true",
+        "exec 9> $ROOT/lock; flock 9",
+        "[ -e $ROOT/lock ] || touch $ROOT/lock; flock $ROOT/lock true",
+        "py:import fcntl\nwith open(ROOT / 'lock', 'a') as file: fcntl.flock(file, fcntl.LOCK_EX)",
+        "until mkdir $ROOT/lock; do sleep 0.01; done; rmdir $ROOT/lock",
+    ],
+)
+def test_lock_file_that_the_first_job_creates_is_no_conflict(site, source):
+    attempts = [site.run_job(source) for _ in range(2)]
+    assert [(item.exit_code, item.discard_reasons) for item in attempts] == [(0, [])] * 2
+    assert [site.list_stale_names(item) for item in attempts] == [[], []]
+    assert list_conflicts(*(item.record for item in attempts)) == []
+
+
+def test_flag_that_appears_between_the_reports_of_a_function_discards_the_attempt():
+    missed = Observation({("type", "/flag"): "absent"})
+    found = Observation({("type", "/flag"): "file", ("size", "/flag"): "0"})
+    checker = AttemptChecker(Context({}, {}))
+    for layers in ([merge_observations(missed, found)], [missed, found]):
+        assert checker.find_changed_path(layers) == "/flag"
