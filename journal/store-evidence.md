@@ -73,6 +73,8 @@ No check before `unlink` helps, because the suspension can follow the check. A s
 | S3: record each batch in the bucket, and let `cluster restore` refuse while a record exists | Not built. It would cover that command, but no other restore of a bucket, and a full bucket refuses the record |
 | S3 with versioning: write a delete marker, list the versions, confirm, and delete those | Not built. It is sound, but only with versioning |
 
+S3 has [deletions that expire](expiring-deletions.md) instead.
+
 A store may crash between the two steps, so every listing of a block renames such files back, and a listing precedes each ABSENT answer.
 The cost is one more rename for each file, and one more confirmation for each 64.
 On real processes, one run each, a store stopped itself at its first deletion after a cancellation, and everything else was restored. It then deleted 6 of 23 files before the change, and 0 of 21 after it.
@@ -81,8 +83,6 @@ The same review found that a copy in `unreadable/` did not prevent a verdict of 
 
 ## What remains
 
-- **A confirmed batch on S3.** A store that is suspended between a confirmation and its deletions, while the bucket is restored, deletes those files when it resumes: at most 64.
-  It then requests a repair, which fetches those that another site has.
 - **Files without a fact.** No document is deleted, so a cancelled campaign's software records stay. So do the files of a campaign that a restore removed from the ledger:
   deleting what the ledger does not name would destroy everything after a restore of the wrong backup.
 - **Admission is a lease on the store's clock.** A store that resumes and reaches no leader takes uploads for up to 20 s more. Those copies are real, but if its disk is lost before

@@ -11,7 +11,9 @@ import pytest
 from skyledger.blobs import s3
 from skyledger.blobs.backends import open_blob_store
 from skyledger.blobs.interface import ThrottledError
+from skyledger.deploy.backup import trees
 from skyledger.system.disk import read_range
+from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.ports import LOOPBACK_HOST
 from tests.blobs.seaweedfs import use_s3_endpoint
 
@@ -118,6 +120,32 @@ def test_versions_of_exactly_one_key_are_deleted(server):
     blobs.put_blob("key", [], 0)
     blobs.delete_old_versions("key")
     assert server.requests[2:] == ["DELETE /bucket/key?versionId=2"]
+
+
+DATED_LISTING = 200, {"Date": "Mon, 01 Jan 2001 12:00:00 GMT"}, "<ListBucketResult></ListBucketResult>"
+
+
+def test_deletions_of_an_object_and_its_versions_expire_by_the_clock_of_the_server(server):
+    blobs, version = open_blob_store("s3://bucket", 1), "<Key>key</Key><VersionId>2</VersionId>"
+    page = 200, {}, f"<ListVersionsResult><Version>{version}</Version></ListVersionsResult>"
+    server.replies = [DATED_LISTING, (204, {"x-amz-delete-marker": "true"}, ""), page]
+    blobs.delete_blob("key", blobs.fetch_deadline("key"))
+    deletions = [request for request in server.requests if request.startswith("DELETE")]
+    assert ["X-Amz-Date=20010101T120000Z&X-Amz-Expires=10&" in each for each in deletions] == [True, True]
+    assert server.authorization is None
+
+
+def test_reply_without_a_date_gives_no_deadline(server):
+    server.replies = [(200, {}, DATED_LISTING[2])]
+    with pytest.raises(OSError, match="no valid Date header"):
+        open_blob_store("s3://bucket", 1).fetch_deadline("key")
+
+
+def test_restore_refuses_a_server_that_accepts_an_expired_deletion(server, monkeypatch):
+    monkeypatch.setattr(trees, "MAX_SERVER_CLOCK_SKEW_S", -trees.DELETION_LIFETIME_S)
+    server.replies = [DATED_LISTING]
+    with pytest.raises(SkyledgerError, match="enable authentication"):
+        trees.StorageTree("s3://bucket", "id", "lyra", 0).wait_for_deletions_to_expire()
 
 
 def test_unversioned_bucket_gets_no_request_about_versions(server):

@@ -1,4 +1,4 @@
-"""Open violations of R15 and R22 on site storage."""
+"""Open violations of R15 on site storage."""
 
 import asyncio
 from contextlib import suppress
@@ -7,15 +7,11 @@ from unittest import mock
 import pytest
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.control import Cancel
-from skyledger.protocol.storage import CONFIRM_HISTORY
 from skyledger.store.client import StoreClient
 from skyledger.store.site_storage import SiteStorage
 from skyledger.system.clock import get_time
-from tests.simulation.cluster import CAMPAIGN, run_cluster
-from tests.simulation.invariants.violations import ViolationError
-from tests.simulation.settings import LYRA, ONLY_LYRA, Settings
-from tests.simulation.suspensions import Backup
+from tests.simulation.cluster import run_cluster
+from tests.simulation.settings import LYRA, Settings
 from tests.store.harness import make_file
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
@@ -47,23 +43,3 @@ def test_write_is_confirmed_on_storage_with_slow_reads():
                 await asyncio.sleep(1)
 
     run_cluster(run_script, Settings(storage_sites=(LYRA,), worker_count=0))
-
-
-@pytest.mark.xfail(raises=ViolationError, strict=True, reason="S3 has no rename that could stage a deletion")
-@mock.patch.object(SiteStorage, "can_stage_deletions", mock.PropertyMock(return_value=False), create=True)
-def test_store_that_is_suspended_during_a_deletion_spares_the_restored_bucket():
-    async def run_script(cluster):
-        await cluster.submit_campaign()
-        await cluster.wait_for_acceptance()
-        backup = Backup(cluster)
-        cancellation = asyncio.create_task(cluster.operators[LYRA].commit_action(CAMPAIGN, Cancel()))
-        event = await cluster.wait_for_event(
-            lambda event: event.method is CONFIRM_HISTORY and event.reply and event.source.startswith(LYRA)
-        )
-        (store := cluster.hosts[event.source]).process.suspend()
-        await cancellation
-        await backup.restore_cluster([store])
-        store.process.resume()
-        await asyncio.sleep(10)
-
-    run_cluster(run_script, Settings(shares=ONLY_LYRA, storage_sites=(LYRA,), pipeline={"job_seconds": 0.1}))

@@ -5,9 +5,11 @@ which only `FileNotFoundError` says that a key is absent. A call that fails may 
 """
 
 from collections.abc import Iterable
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from skyledger.system.disk import Buffer
+
+DELETION_LIFETIME_S = 10
 
 
 class ThrottledError(OSError):
@@ -48,3 +50,14 @@ class BlobStore(Protocol):
 
     def list_names(self, directory: str) -> list[str]:
         """Return the sorted names of the blobs and directories in `directory`, or none if it is absent."""
+
+
+@runtime_checkable
+class ExpiringDeletions(Protocol):
+    """What a backend without renames provides instead, so that a delayed deletion has no effect (R16.3)."""
+
+    def fetch_deadline(self, key: str) -> float:
+        """Return the server's time plus `DELETION_LIFETIME_S`. `key` need not exist."""
+
+    def delete_blob(self, key: str, deadline: float | None = None) -> None:
+        """Raises `PermissionError` if the server receives the request after `deadline` on its own clock."""

@@ -6,15 +6,18 @@ import time
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from contextvars import ContextVar
+from email.utils import parsedate_to_datetime
 from functools import partial
 from typing import Any
 
 import boto3
+from botocore.auth import AUTH_TYPE_MAPS, SIGV4_TIMESTAMP, S3SigV4QueryAuth
 from botocore.config import Config
 from botocore.exceptions import ClientError, ConnectionError, HTTPClientError, IncompleteReadError
 from botocore.handlers import validate_bucket_name
 
-from skyledger.blobs.interface import Blob, ThrottledError
+from skyledger.blobs.interface import DELETION_LIFETIME_S, Blob, ThrottledError
 from skyledger.system.backoff import Backoff
 from skyledger.system.disk import Buffer
 from skyledger.system.errors import InputError
@@ -33,6 +36,26 @@ CREDENTIAL_RELOAD_INTERVAL_S = 10.0
 _THROTTLING_CODES = ("SlowDown", "ServiceUnavailable", "RequestLimitExceeded")  # Prefixes.
 # S3 returns these error codes with HTTP status 400.
 _CREDENTIAL_CODES = ("ExpiredToken", "InvalidToken", "TokenRefreshRequired")
+_EXPIRING_SIGNATURE = "skyledger-expiring-query"
+
+_deadline = ContextVar[float | None]("deadline", default=None)  # boto3's calls have no such parameter.
+
+
+class _ExpiringSigner(S3SigV4QueryAuth):  # type: ignore[misc]
+    """Signs as for a presigned URL, which expires at `_deadline` whatever this machine's clock shows."""
+
+    def _modify_request_before_signing(self, request: Any) -> None:
+        self._expires = DELETION_LIFETIME_S
+        signed_at = time.gmtime((_deadline.get() or 0) - DELETION_LIFETIME_S)
+        request.context["timestamp"] = time.strftime(SIGV4_TIMESTAMP, signed_at)
+        super()._modify_request_before_signing(request)
+
+
+AUTH_TYPE_MAPS[_EXPIRING_SIGNATURE] = _ExpiringSigner
+
+
+def _choose_signature(**_arguments: object) -> str | None:
+    return None if _deadline.get() is None else _EXPIRING_SIGNATURE
 
 
 class S3BlobStore:
@@ -61,6 +84,7 @@ class S3BlobStore:
         except Exception as error:  # Credential providers raise built-in types too.
             raise InputError(f"the AWS_* settings for s3://{self._bucket} are invalid: {error}") from error
         client.meta.events.unregister("before-parameter-build.s3", validate_bucket_name)  # TENANT:BUCKET
+        client.meta.events.register_first("choose-signer.s3.DeleteObject", _choose_signature)
         self._client = client
 
     def _send_request(self, operation: str, **parameters: object) -> Any:
@@ -114,10 +138,22 @@ class S3BlobStore:
     def sync_blobs(self, keys: Iterable[str]) -> None:
         """An object is durable before it is visible."""
 
-    def delete_blob(self, key: str) -> None:
+    def fetch_deadline(self, key: str) -> float:
+        reply = self._send_request("list_objects_v2", Prefix=self._prefix + key, MaxKeys=1)
+        try:
+            server_time = parsedate_to_datetime(reply["ResponseMetadata"]["HTTPHeaders"].get("date"))
+        except ValueError:
+            raise OSError(errno.EIO, "list_objects_v2 returned no valid Date header") from None
+        return server_time.timestamp() + DELETION_LIFETIME_S
+
+    def delete_blob(self, key: str, deadline: float | None = None) -> None:
         """A versioned bucket only hides the object behind a delete marker, which must be deleted last."""
-        if self._send_request("delete_object", Key=self._prefix + key).get("DeleteMarker"):
-            self._delete_versions(key, keeps_latest=False)
+        token = _deadline.set(deadline)
+        try:
+            if self._send_request("delete_object", Key=self._prefix + key).get("DeleteMarker"):
+                self._delete_versions(key, keeps_latest=False)
+        finally:
+            _deadline.reset(token)
 
     def delete_old_versions(self, key: str) -> None:
         if self._may_be_versioned:

@@ -50,7 +50,7 @@ _Access = Callable[[list[FileRanges]], Awaitable[_Results]]
 
 class SiteInventory(Inventory):
     is_site_wide = True
-    deletion_batch_size = 2 * THREAD_COUNT  # On S3, a restore cannot recall a batch that has started.
+    deletion_batch_size = 2 * THREAD_COUNT
 
     def __init__(
         self,
@@ -296,9 +296,9 @@ class SiteInventory(Inventory):
         return await self._storage.start_read(partial(self._storage.scan_block, block))
 
     async def _delete_files(self, files: list[FileRef], confirm: HistoryCheck) -> dict[FileRef, OSError]:
-        """The storage may be restored while this process is suspended, so each file is renamed first.
+        """The storage may be restored while this process is suspended, so a confirmation separates two steps.
 
-        A confirmation that follows the renames proves that they took no file of a later history.
+        It proves that the renames took no file of a later history, or that the deadline precedes any restore.
         """
         storage, nonce = self._storage, self._random.getrandbits(64)
         errors: dict[FileRef, OSError] = {}
@@ -311,7 +311,7 @@ class SiteInventory(Inventory):
                     errors[file] = error
 
             await asyncio.gather(
-                *[storage.start_write(partial(run_call, file)) for file in files if file not in errors]
+                *[storage.start_deletion(partial(run_call, file)) for file in files if file not in errors]
             )
 
         if storage.can_stage_deletions:
@@ -322,7 +322,14 @@ class SiteInventory(Inventory):
                 return errors
             await run_step(partial(storage.commit_deletion, nonce))
         else:
-            await run_step(storage.delete_file)
+            try:
+                deadline = await storage.start_deletion(storage.fetch_deletion_deadline)
+            except OSError as error:
+                return dict.fromkeys(files, error)
+            if not await confirm():
+                self.schedule_deletions(files)
+                return errors
+            await run_step(partial(storage.delete_file, deadline))
         for file in files:
             if file not in errors:
                 self.count_if_revoked(file)

@@ -7,11 +7,11 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from skyledger.blobs.backends import open_blob_store
 from skyledger.blobs.filesystem import SharedBlobStore, is_abandoned_temporary
-from skyledger.blobs.interface import ThrottledError
+from skyledger.blobs.interface import ExpiringDeletions, ThrottledError
 from skyledger.config.storage import parse_storage_url
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import NO_BLOCK, FileRef
@@ -72,7 +72,7 @@ def _check_mounted(directory: Path, *, shares_host: bool) -> None:
 
 
 class SiteStorage(StoredFiles):
-    """The constructor and every method but `start_read` and `start_write` block."""
+    """The constructor and every method but the `start_*` ones block."""
 
     def __init__(self, address: StorageAddress, max_retry_delay_s: float) -> None:
         super().__init__(
@@ -88,12 +88,17 @@ class SiteStorage(StoredFiles):
         # Hung storage must not exhaust the process's default executor, and slow writes must not delay reads.
         self._read_executor = ThreadPoolExecutor(THREAD_COUNT, "storage-read")
         self._write_executor = ThreadPoolExecutor(THREAD_COUNT, "storage-write")
+        self._deletion_executor = ThreadPoolExecutor(THREAD_COUNT, "storage-deletion")
 
     def start_read(self, function: Callable[[], ResultT]) -> asyncio.Future[ResultT]:
         return asyncio.get_running_loop().run_in_executor(self._read_executor, function)
 
     def start_write(self, function: Callable[[], ResultT]) -> asyncio.Future[ResultT]:
         return asyncio.get_running_loop().run_in_executor(self._write_executor, function)
+
+    def start_deletion(self, function: Callable[[], ResultT]) -> asyncio.Future[ResultT]:
+        """A deletion that waited for slow uploads would expire."""
+        return asyncio.get_running_loop().run_in_executor(self._deletion_executor, function)
 
     def _format_directory(self, block: BlockKey) -> str:
         return f"{self._files_directory}/{block[0]}/{block[1]}"
@@ -229,8 +234,12 @@ class SiteStorage(StoredFiles):
                 files[parse_name(name)] = None
         return [file for file in files if file and (file.campaign, file.block) == block]
 
-    def delete_file(self, file: FileRef) -> None:
-        self._remove_file(file)
+    def fetch_deletion_deadline(self) -> float:
+        """This and `delete_file` replace the staged deletion unless `can_stage_deletions`."""
+        return cast(ExpiringDeletions, self._blobs).fetch_deadline(self.marker_key)
+
+    def delete_file(self, deadline: float, file: FileRef) -> None:
+        cast(ExpiringDeletions, self._blobs).delete_blob(self._format_key(file), deadline)
 
     def stage_deletion(self, nonce: int, file: FileRef) -> None:
         """Give `file` a name that no other batch of deletions has, and to which nothing else writes."""

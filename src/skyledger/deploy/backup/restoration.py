@@ -100,6 +100,11 @@ def restore_backup(
         for backup in backups.values():
             if backup.archive:
                 backup.archive.verify_contents()
+        if options.includes_storage and cluster_id == origin_id:
+            for node, backup in backups.items():
+                if url := get_storage_url(cluster, node):
+                    tree = StorageTree(url, cluster_id, node.site, backup.site_incarnation)
+                    tree.wait_for_deletions_to_expire()
 
         for node, installation in pending.items():
             stack.callback(installation.discard_staged_entries)
@@ -193,7 +198,7 @@ def _plan_storage_copy(
     url: str, site: str, backup: NodeBackup, backup_directory: Path, origin_id: str, cluster_id: str
 ) -> Iterator[tuple[StorageTree, Callable[[], Iterator[TreeEntry]]]]:
     """Yield the target and the verified source, unless the site keeps its storage as it is."""
-    incarnation = backup.stamp.site_incarnation if backup.stamp else 0
+    incarnation = backup.site_incarnation
     path = get_archive_path(backup_directory, name := format_storage_name(site))
     if path.exists():
         archive = Archive(backup_directory, name)

@@ -23,6 +23,10 @@ class NodeBackup:
     read_entries: Callable[[], Iterator[TreeEntry]]
     archive: Archive | None = None
 
+    @property
+    def site_incarnation(self) -> int:
+        return self.stamp.site_incarnation if self.stamp else 0
+
 
 @contextlib.contextmanager
 def open_node_backup(backup_directory: Path, node: Node) -> Iterator[NodeBackup]:

@@ -3,19 +3,22 @@
 import errno
 import hashlib
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from skyledger.blobs.backends import open_blob_store
-from skyledger.blobs.interface import Blob
+from skyledger.blobs.interface import DELETION_LIFETIME_S, Blob, ExpiringDeletions
 from skyledger.config.storage import format_site_prefix, parse_storage_url
 from skyledger.node.stamp import LOCK_FILE
 from skyledger.store.site_storage import MARKER_NAME
+from skyledger.system.errors import SkyledgerError
 from skyledger.system.mounts import find_missing_mount
 
 CHUNK_BYTES = 8 << 20
+MAX_SERVER_CLOCK_SKEW_S = 5.0  # Between the gateways of one S3 endpoint.
 
 
 class TreeEntry(NamedTuple):
@@ -108,6 +111,18 @@ class StorageTree:
             raise self._build_marker_error()
         for name in sorted(names, key=MARKER_NAME.__eq__):
             yield from self._read_subtree(name)
+
+    def wait_for_deletions_to_expire(self) -> None:
+        """R16.3: return once the server refuses every deletion that a leader confirmed before this call."""
+        if isinstance(self._blobs, ExpiringDeletions):
+            deadline = self._blobs.fetch_deadline(unused_key := f"{self._prefix}/expired-deletion")
+            time.sleep(DELETION_LIFETIME_S + MAX_SERVER_CLOCK_SKEW_S)
+            with suppress(PermissionError):
+                self._blobs.delete_blob(unused_key, deadline)
+                raise SkyledgerError(
+                    f"{self.url} accepts a deletion whose signature has expired, so a suspended store could "
+                    "delete restored files; enable authentication on the S3 server"
+                )
 
     def add_missing_files(self, entries: Iterable[TreeEntry]) -> int:
         """Return the number of files written. No existing file is changed."""
