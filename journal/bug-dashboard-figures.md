@@ -22,4 +22,4 @@ Cost: the estimate is absent more often, and the rate is noisier with few long j
 "three problems", which nodes that have just started also give. They now wait for the asserted condition.
 
 **Open.** At c5327d4 the script for W14 failed in one run of three, on a saturated machine: an estimate under 1 s, 61 s before the last acceptance. That run kept no status, so the gap above is only the likely cause.
-`tests/known_bugs/test_finish_estimate.py` shows that gap. Time ran out before a fix was tried.
+[The finish estimate](finish-estimate.md) has since closed that gap.

@@ -7,6 +7,6 @@ Unrelated commits shifted the simulation's timing, so the test passed on some an
 
 **Fix.** For 30 s after a site with unaccepted jobs was stale, its links count as having a persistent backlog.
 
-**Test.** `test_estimate_is_absent_while_acceptance_is_late_after_a_stale_report`.
+**Since replaced:** [a link keeps its samples](finish-estimate.md) while a site is stale.
 
 **Cost.** While acceptance is late, the estimate returns up to 30 s later after an outage.

@@ -16,7 +16,7 @@ from skyledger.protocol.ledger import (
     Rejoin,
 )
 from skyledger.protocol.sites import AgedReport, SiteReport
-from skyledger.registry.link_backlogs import LinkBacklogs
+from skyledger.registry.link_rates import LinkRates
 from tests.ledger.fixtures import CAMPAIGN, I0, I1, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness, build_seal
 
 EASTFIELD = "eastfield"
@@ -133,5 +133,5 @@ def test_view_omits_the_link_of_a_site_that_only_a_peer_knows(harness):
     reports = {site: AgedReport(SiteReport(site, (1, 1)), 0.0) for site in (LYRA, WESTHAVEN)}
     reports[NORTHMOOR] = AgedReport(SiteReport(NORTHMOOR, (1, 1), inbound_links=links), 0.0)
     status = build_status(harness.machine.ledger, harness.campaign, reports, LYRA, 0.0)
-    LinkBacklogs().record_status(status, 0.0)
+    LinkRates().record_status(status, 0.0)
     assert list(status.sites[NORTHMOOR].inbound_links) == [LYRA]

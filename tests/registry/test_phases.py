@@ -8,15 +8,15 @@ from skyledger.plan.partition import assign_blocks
 from skyledger.protocol.control import ApproveStage
 from skyledger.protocol.ledger import Receipt
 from skyledger.protocol.resources import Resources
-from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
+from skyledger.protocol.sites import AgedReport, Capacity, JobBytes, SiteReport
 from skyledger.registry.checkpoints import CheckpointPlanner
-from skyledger.registry.finish_estimate import FinishEstimator
 from skyledger.registry.frontier import awaits_checkpoint
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.registry.scheduling.rebalancing import Rebalancer, list_reached_phases
 from tests.ledger.fixtures import CAMPAIGN, LYRA, NORTHMOOR, SITES, WESTHAVEN, LedgerHarness, build_seal
 from tests.plan.stage_plans import SEVEN_STAGES, build_stage_plan
 from tests.registry.fixtures import SiteHarness, build_strip_graph
+from tests.registry.test_finish_estimate import EstimateHarness
 
 SHARD_COUNT = 12
 SHARD_OWNERS = [LYRA] * 4 + [NORTHMOOR] * 4 + [WESTHAVEN] * 4
@@ -253,15 +253,18 @@ def test_returned_site_gets_whole_shards_of_the_last_phase_by_their_durations():
     assert [count_moved_jobs(site.campaign.graph, moves, name, NORTHMOOR) for name in stage_names] == [16] * 3
 
 
-def test_estimate_covers_the_timed_phases_until_all_stages_are_timed():
-    ledger, reports = build_ledger(), {site: AgedReport(SiteReport(site, (1, 1)), 0.0) for site in SITES}
-    status = build_status(ledger.machine.ledger, ledger.campaign, reports, LYRA, 0)
-    capacities = dict.fromkeys(SITES, build_capacity(job_seconds={"calibrate": 3.0}))
-    assert FinishEstimator().update_estimate(status, capacities, 0) is None
-    assert (status.phase_estimate.phase, status.phase_estimate.remaining_s) == (0, 13_100 * 3 / 30)
+def test_estimate_is_a_bound_until_all_stages_are_timed():
+    ledger = build_ledger()
+    sizes = dict.fromkeys(ledger.campaign.graph.stage_blocks, JobBytes(0, 0))
+    capacity = build_capacity(job_seconds={"calibrate": 3.0}, job_bytes=sizes)
+    status = EstimateHarness(ledger, capacity).get_status(0)
+    assert (status.min_remaining_s, status.finish_limit) == (
+        13_100 * 3 / 30,
+        "the unmeasured stage summarize",
+    )
     # With a slot for every job, the longest chain decides.
-    capacities = dict.fromkeys(SITES, build_capacity(10**6, job_seconds=dict.fromkeys(status.stages, 10.0)))
-    assert FinishEstimator().update_estimate(status, capacities, 0) == 65
+    capacity = build_capacity(10**6, job_seconds=dict.fromkeys(sizes, 10.0), job_bytes=sizes)
+    assert EstimateHarness(ledger, capacity).prove_fast_links().get_status(0).remaining_s == 65
 
 
 def test_site_of_the_fit_balances_the_phase_after_it():

@@ -25,13 +25,16 @@ SETTINGS = {
 
 
 async def measure_estimates(cluster):
-    """Return each estimate with the time that the campaign then took to complete."""
+    """Return each estimate with the time that the campaign then took to complete. Check each bound."""
     await cluster.submit_campaign()
-    estimates = []
+    estimates, bounds = [], []
     while (status := await cluster.operators[LYRA].get_status()).state != "complete":
         if status.remaining_s is not None:
             estimates.append((status.remaining_s, get_time(), status.done_job_count))
+        elif not status.stale:
+            bounds.append((status.min_remaining_s, get_time(), status.finish_limit))
         await asyncio.sleep(0.5)
+    assert [item for item in bounds if not item[2] or item[0] > 1.2 * (get_time() - item[1]) + 2] == []
     return [(estimate_s, get_time() - time, count) for estimate_s, time, count in estimates]
 
 

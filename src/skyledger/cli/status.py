@@ -109,13 +109,11 @@ def _print_status(status: Status) -> None:
         f"({_format_percentage(status.accepted_job_count, status.total_job_count)}); "
         f"provisionally done {_format_percentage(status.done_job_count, status.total_job_count)}"
     )
-    if status.remaining_s is not None:
+    if status.finish_limit:
         jobs = " and ".join(f"{count:,} {stage}" for stage, count in status.remaining_job_counts.items())
         if len(status.stages) > 2:  # The table of stages has the counts.
             jobs = f"{sum(status.remaining_job_counts.values()):,}"
-        print(f"remaining: {jobs} jobs, about {_format_minutes(status.remaining_s)}")
-    elif estimate := status.phase_estimate:
-        print(f"phase {estimate.phase} ends in about {_format_minutes(estimate.remaining_s)}")
+        print(f"remaining: {jobs} jobs, {_format_remaining_time(status)}, limited by {status.finish_limit}")
     print(f"excluded {status.excluded_job_count:,} of the {status.done_job_count:,} done jobs")
     if status.reused_job_count:
         print(f"reused {status.reused_job_count:,} of the {status.accepted_job_count:,} accepted jobs")
@@ -160,9 +158,12 @@ def _print_stages(status: Status) -> None:
     console.print(table)
 
 
-def _format_minutes(seconds: float) -> str:
-    hours, minutes = divmod(math.ceil(seconds / 60), 60)
-    return f"{hours:,} h {minutes} min"
+def _format_remaining_time(status: Status) -> str:
+    if status.remaining_s is None:
+        prefix, minutes = "at least", math.floor((status.min_remaining_s or 0) / 60)
+    else:
+        prefix, minutes = "about", math.ceil(status.remaining_s / 60)
+    return f"{prefix} {minutes // 60:,} h {minutes % 60} min"
 
 
 def _format_percentage(count: int, total_count: int) -> str:

@@ -121,11 +121,6 @@ class StageStatus(Message, frozen=True, array_like=False):
     approval: Literal["required", "approved"] | None = None  # None without `needs_approval`.
 
 
-class PhaseEstimate(msgspec.Struct):
-    phase: int
-    remaining_s: float  # Until every job of this and the earlier phases is done.
-
-
 class Status(msgspec.Struct, kw_only=True):
     """The global view (R9). `status --json` prints it unchanged."""
 
@@ -148,7 +143,8 @@ class Status(msgspec.Struct, kw_only=True):
     dropped_row_count: int | None = 0
     remaining_job_counts: dict[str, int] = {}  # The jobs that are not done, by stage.
     remaining_s: float | None = None  # The estimated time until the campaign is complete.
-    phase_estimate: PhaseEstimate | None = None  # Replaces `remaining_s` until the later stages are timed.
+    min_remaining_s: float | None = None  # A lower bound. It replaces `remaining_s` while that is unknown.
+    finish_limit: str | None = None  # What limits either time, such as "the link from lyra to westhaven".
     stages: dict[str, StageStatus] = {}  # Each follows its sources.
     underreplicated_block_count: int = 0  # Accepted blocks of any campaign that are short of copies.
     ledger_write_count: int

@@ -1,5 +1,7 @@
 """Between the registry leaders of different sites."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from skyledger.config.cluster import MIN_PACK_COPIES, Role
@@ -13,6 +15,13 @@ from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.storage import Availability
 
 OFFER_HOLD_S = 3.0
+
+
+class JobBytes(NamedTuple):
+    """The mean size of one job's outputs that may leave its site, by the kind of their packs."""
+
+    published: float
+    input: float
 
 
 class Capacity(Message, frozen=True):
@@ -35,6 +44,7 @@ class Capacity(Message, frozen=True):
     has_low_space: bool = False  # Offers go to the third site, if either may take them.
     awaits_space: bool = False  # It has image jobs, which it starts once a shard is accepted.
     has_down_store: bool = False  # Then its log may keep a release's documents (R10).
+    job_bytes: dict[str, JobBytes] = msgspec.field(default_factory=dict)  # By stage, once observed.
 
     def can_hold(self, demand: Resources) -> bool:
         return any(size.can_hold(demand) for size in self.worker_sizes)

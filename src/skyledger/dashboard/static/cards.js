@@ -42,16 +42,17 @@ export function renderSummary({ status, throughput }) {
 }
 
 function describeFinish(status) {
-  const { state, time, remaining_s: seconds, phase_estimate: phaseEstimate, problem_details: problems } = status;
+  const { state, time, remaining_s: seconds, min_remaining_s: minSeconds, problem_details: problems } = status;
   if (["complete", "published"].includes(state)) return ["finished"];
   if (["cancelled", "superseded"].includes(state)) return [state];
   const counts = Object.entries(status.remaining_job_counts);
   const stageCounts = counts.map(([stage, count]) => `${formatCount(count)} ${stage}`).join(" and ");
   const totalCount = formatCount(counts.reduce((sum, [, count]) => sum + count, 0));
   const jobs = `${counts.length === 2 ? stageCounts : totalCount} jobs left`;
-  if (seconds !== null) return [formatDuration(seconds), formatTime(time + seconds), jobs];
+  const limit = `limited by ${status.finish_limit}`;
+  if (seconds !== null) return [formatDuration(seconds), formatTime(time + seconds), jobs, limit];
   if (problems[0]?.severity === "critical") return [createElement("span", "error", "needs action"), jobs];
-  if (phaseEstimate) return ["unknown", `phase ${phaseEstimate.phase} ends in ${formatDuration(phaseEstimate.remaining_s)}`, jobs];
+  if (minSeconds !== null) return [`at least ${formatDuration(minSeconds)}`, jobs, limit];
   return [state === "running" ? "unknown" : state, jobs];
 }
 

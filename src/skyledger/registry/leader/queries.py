@@ -49,7 +49,7 @@ class QueryHandler:
         self._freezer = ViewFreezer(context)
         cluster = context.cluster
         self._stalls = StallDetector({site: cluster.get_pack_copies(site) for site in cluster.sites})
-        self._estimator = FinishEstimator()
+        self._estimator: FinishEstimator | None = None
         self._status_lock = asyncio.Lock()  # Keeps the logged views in the order of the replies.
 
     def start(self) -> None:
@@ -136,8 +136,10 @@ class QueryHandler:
             if campaign is self._context.machine.latest_campaign and not self._context.is_rejoining:
                 activities = {site: aged.report.activity for site, aged in reports.items()}
                 status.add_problems(self._stalls.update_problems(status, activities, get_time()))
-                capacities = {site: aged.report.capacity for site, aged in reports.items()}
-                status.remaining_s = self._estimator.update_estimate(status, capacities, get_time())
+                if campaign:
+                    if self._estimator is None or self._estimator.ledger is not campaign.ledger:
+                        self._estimator = FinishEstimator(campaign.ledger)
+                    self._estimator.add_estimate(status, reports, get_time())
             return status
 
 

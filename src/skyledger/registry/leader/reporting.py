@@ -220,6 +220,7 @@ class Reporter:
             has_low_space=scheduler is not None and scheduler.queue.space.is_low,
             awaits_space=scheduler is not None and scheduler.queue.find_shard_awaited_for_space() is not None,
             has_down_store=bool(self._monitor.list_down_stores()),
+            job_bytes=scheduler.queue.space.estimate_job_bytes() if scheduler else {},
         )
 
     def _is_quiescent(self, campaign: SiteCampaign) -> bool:

@@ -1,11 +1,13 @@
 """Decides whether a site's stores have the space for further results."""
 
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
 
 from pyroaring import BitMap
 
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.sites import JobBytes
 from skyledger.protocol.work import Completion
 from skyledger.registry.campaign import SiteCampaign
 
@@ -29,7 +31,7 @@ class SpaceBudget:
 
     def __init__(self, campaign: SiteCampaign) -> None:
         self._campaign = campaign
-        self._byte_counts: Counter[str] = Counter()  # Both are by stage.
+        self._byte_counts = defaultdict[str, Counter[FileKind]](Counter)  # Both are by stage.
         self._job_counts: Counter[str] = Counter()
         self._recent_bytes = deque([0], maxlen=UNMEASURED_TICK_COUNT)  # By tick.
         self._unsealed_counts: Counter[str] = Counter()  # Of done jobs. One failed job prevents a seal.
@@ -39,7 +41,9 @@ class SpaceBudget:
         for block, seal in campaign.seals.items():
             # A seal omits INTERMEDIATE packs, so it only serves until the first completion.
             stage = campaign.get_stage_name(block)
-            self._byte_counts[stage] += seal.input_bytes + seal.published_bytes
+            self._byte_counts[stage].update(
+                {FileKind.INPUT: seal.input_bytes, FileKind.PUBLISHED: seal.published_bytes}
+            )
             self._job_counts[stage] += campaign.graph.job_counts[block]
         self._unobserved_stages = set(campaign.graph.stage_blocks)
 
@@ -51,6 +55,14 @@ class SpaceBudget:
         """Whether the site is near its reserve, so that other sites' copies should go elsewhere."""
         return self._free_bytes < LOW_SPACE_RATIO * self._estimate_unaccepted_bytes()
 
+    def estimate_job_bytes(self) -> dict[str, JobBytes]:
+        """Return the sizes for each stage that has a result."""
+        return {
+            stage: JobBytes(sizes[FileKind.PUBLISHED] / job_count, sizes[FileKind.INPUT] / job_count)
+            for stage, sizes in self._byte_counts.items()
+            if (job_count := self._job_counts[stage])
+        }
+
     def can_keep(self, job_counts: Mapping[str, int]) -> bool:
         """Return whether the results of that many accepted jobs, by stage, leave enough space to work."""
         return not self.is_low and self._free_bytes >= KEPT_RESERVE_RATIO * self._estimate_bytes(job_counts)
@@ -60,11 +72,11 @@ class SpaceBudget:
             return
         if (stage := self._campaign.get_stage_name(completion.block)) in self._unobserved_stages:
             self._unobserved_stages.remove(stage)
-            del self._byte_counts[stage], self._job_counts[stage]
-        size = sum(pack.size for pack in completion.packs)
-        self._byte_counts[stage] += size
+            self._byte_counts[stage], self._job_counts[stage] = Counter(), 0
+        for pack in completion.packs:
+            self._byte_counts[stage][pack.kind] += pack.size
+            self._recent_bytes[-1] += pack.size
         self._job_counts[stage] += len(BitMap.deserialize(completion.jobs))
-        self._recent_bytes[-1] += size
 
     def handle_tick(self, now: float, free_bytes: float, *, can_checkpoint: bool) -> None:
         self._free_bytes = free_bytes
@@ -88,6 +100,6 @@ class SpaceBudget:
 
     def _estimate_bytes(self, job_counts: Mapping[str, int]) -> float:
         return sum(
-            count * (self._byte_counts[stage] / max(1, self._job_counts[stage]))
+            count * (self._byte_counts[stage].total() / max(1, self._job_counts[stage]))
             for stage, count in job_counts.items()
         )
