@@ -16,6 +16,15 @@ Four changes were measured together; a unit test covers each.
 | The mixture above, on 11 workers of 16 slots | 0 |
 | 1,000 one-slot workers, 40 s jobs with sigma 0.4 | 0.006% while jobs waited; 0.6% with the idle tail |
 
+## Small sites
+
+While jobs wait, copies get 5% of the slots, but always one. With two slots, a job of 300 s and its copy stopped 58 jobs of 1 s.
+
+| Option | Verdict |
+| --- | --- |
+| No copy under 20 slots while jobs wait | A hung job would hold its shard until the queue is empty, and a copy that began in an idle moment would still starve later jobs |
+| Cancel a copy that is itself late, and allow the next once it is 5% of the slots' time | Chosen. A hung job's copy ends on time, so it is unaffected |
+
 ## A worker's CPU time with 1 s jobs
 
 It is not lower than before (2.3 ms per job). On 100 slots a call has two jobs. In a profile of the event loop, 44% was the synthetic

@@ -40,6 +40,39 @@ def test_queued_jobs_are_recalled_and_only_running_ones_are_copied():
     assert decode_jobs(copy) == decode_jobs(lease)[:2]
 
 
+def start_late_copy():
+    """Return a site of two slots with a job that started at 0 s, and its copy that started at 20 s."""
+    site = build_site()
+    site.observe_duration(I0, 1.0)
+    (original,) = site.poll_work("a", 1)[:1]
+    original = replace(original, jobs=decode_jobs(original)[:1].serialize())
+    site.poll_work("a", 1, [original], now=20.0)
+    assert site.detect_stragglers()
+    (copy,) = site.poll_work("b", 1, now=20.0)
+    assert (copy.jobs, copy.attempt) == (original.jobs, 2)
+    return site, original, copy
+
+
+def test_late_copy_yields_a_small_sites_slot_to_waiting_jobs():
+    site, original, copy = start_late_copy()
+    for now, expected_ids in [(22.0, []), (30.0, [copy.lease_id])]:
+        site.poll_work("b", 1, [copy], now=now)
+        assert site.scheduler.cancel_leases(site.leases.workers["b"], now) == expected_ids
+    assert site.scheduler.cancel_leases(site.leases.workers["a"], 30.0) == []
+    site.poll_work("b", 0, now=31.0)
+    # The copy's 10 slot-seconds are 5% of two slots for 100 s.
+    for now, has_straggler in [(119.0, False), (121.0, True)]:
+        site.poll_work("a", 1, [original], now=now)
+        assert site.detect_stragglers() == has_straggler
+
+
+def test_late_copy_continues_without_its_original():
+    site, _, copy = start_late_copy()
+    site.scheduler.remove_worker(site.leases.workers["a"], 25.0)
+    site.poll_work("b", 1, [copy], now=30.0)
+    assert site.scheduler.cancel_leases(site.leases.workers["b"], 30.0) == []
+
+
 def test_job_that_started_late_is_no_straggler():
     site = build_site()
     site.observe_duration(I0, 4.0)

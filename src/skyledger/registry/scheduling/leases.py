@@ -59,6 +59,7 @@ class ActiveLease(_Untracked):
     running: BitMap = field(default_factory=BitMap)  # `unfinished`, without the jobs that wait for a slot.
     slot_count: float = 0.0  # The number of slots that `running` occupies.
     last_start_s: float = 0.0  # After `granted_at`, of the youngest running job.
+    next_copy_at: float = 0.0  # While other jobs wait. Set when a copy is abandoned.
 
 
 class WorkerState(_Untracked):

@@ -34,6 +34,7 @@ from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_a
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget, is_occupied
 from skyledger.registry.scheduling.stragglers import (
     UNMEASURED_ESTIMATE,
+    abandon_late_copy,
     compute_lateness,
     find_blocked_leases,
     find_overdue_leases,
@@ -168,6 +169,7 @@ class Scheduler:
                 if lease.is_probe
                 else self.campaign.select_needed_jobs(lease.block, lease.epoch, lease.unfinished)
                 and not self._is_obsolete(lease, now)
+                and not self._abandon_copy(lease, now)
             )
         return [lease.lease_id for lease in worker.leases.values() if lease.is_cancelled]
 
@@ -311,6 +313,13 @@ class Scheduler:
     def _allows_copy(self, lease: ActiveLease) -> bool:
         """A survey job has no other job to compare its duration with, and may fill a machine."""
         return self.campaign.graph.get_dimension(lease.block) is not Dimension.SURVEY
+
+    def _abandon_copy(self, lease: ActiveLease, now: float) -> bool:
+        if not (
+            lease.generation and self.queue.can_lease(self.leases.workers[lease.worker].resources.can_hold)
+        ):
+            return False
+        return abandon_late_copy(self.leases, lease, self.estimate_duration(lease.block), now)
 
     def _is_obsolete(self, lease: ActiveLease, now: float) -> bool:
         """Return whether the lease may hang for a cause that an operator has removed since its grant."""

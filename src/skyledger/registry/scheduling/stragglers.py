@@ -41,7 +41,7 @@ def find_overdue_leases(
     for lease in (lease for worker in workers for lease in worker.leases.values()):
         estimate = estimate_duration(lease.block)
         has_all_copies = lease.generation >= MAX_GENERATION and not lease.may_precede_update
-        if lease.is_cancelled or lease.is_probe or has_all_copies:
+        if lease.is_cancelled or lease.is_probe or has_all_copies or (is_busy and now < lease.next_copy_at):
             continue
         if estimate is None:
             threshold = UNMEASURED_DELAY_BASE**lease.generation
@@ -81,10 +81,36 @@ def select_stragglers(
     return _limit_copies(leases, stragglers) if is_busy and stragglers else stragglers
 
 
+def abandon_late_copy(leases: LeaseTable, copy: ActiveLease, estimate: Estimate | None, now: float) -> bool:
+    """Return whether to cancel `copy` while other jobs wait, and if so postpone the next one.
+
+    At a small site one copy exceeds BUSY_SLOT_SHARE, which therefore has to hold on average over time.
+    A copy that is as late as its original shows that the job is long.
+    """
+    if not copy.generation or compute_lateness(copy, estimate, now) <= BUSY_DELAY_FACTOR:
+        return False
+    originals = [
+        lease
+        for lease in (leases.list_leases(copy.block, copy.epoch) if _count_free_slots(leases) < 0 else ())
+        if lease.lease_id < copy.lease_id
+        and lease.running.intersect(copy.unfinished)
+        and not (lease.is_cancelled or leases.workers[lease.worker].late_since)
+    ]
+    if not any(copy.unfinished <= lease.running for lease in originals):
+        return False
+    delay_s = (now - copy.granted_at) * copy.slot_count / (BUSY_SLOT_SHARE * max(leases.slot_count, 1))
+    for lease in originals:
+        lease.next_copy_at = copy.granted_at + delay_s
+    return True
+
+
+def _count_free_slots(leases: LeaseTable) -> float:
+    return BUSY_SLOT_SHARE * leases.slot_count - sum(item.slot_count for item in leases.copies.values())
+
+
 def _limit_copies(leases: LeaseTable, stragglers: list[ActiveLease]) -> list[ActiveLease]:
     """Return the oldest `stragglers`, until their copies and the running ones fill BUSY_SLOT_SHARE."""
-    free_slots = BUSY_SLOT_SHARE * leases.slot_count - sum(item.slot_count for item in leases.copies.values())
-    selected = []
+    free_slots, selected = _count_free_slots(leases), []
     for lease in sorted(stragglers, key=lambda item: item.granted_at):
         if free_slots < 0:
             break
