@@ -23,10 +23,14 @@ def parse_candidate(is_candidate: bool, cone: str | None) -> CandidateSelection 
         return CandidateSelection() if is_candidate else None
     if not is_candidate:
         raise InputError("--cone requires --candidate")
+    return CandidateSelection(parse_cone(cone))
+
+
+def parse_cone(cone: str) -> SkyCone:
     try:
         ra, dec, radius = map(float, cone.split(","))
     except ValueError:
         raise InputError(f"--cone is {cone!r}; expected RA,DEC,RADIUS in degrees") from None
     if not (-360 <= ra <= 360 and -90 <= dec <= 90 and 0 <= radius <= 180):
         raise InputError(f"--cone is {cone!r}; expected |RA| <= 360, |DEC| <= 90 and RADIUS from 0 to 180")
-    return CandidateSelection(SkyCone(ra, dec, radius))
+    return SkyCone(ra, dec, radius)

@@ -1,12 +1,15 @@
-"""`skyledger pause`, `resume`, `cancel`, `campaign raise-limit|approve` and `audit`."""
+"""`skyledger pause`, `resume`, `cancel`, `campaign raise-limit|approve|prioritize` and `audit`."""
 
 import datetime
 from functools import partial
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
+from pyroaring import BitMap
 
+from skyledger.cli.candidate import parse_cone
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
     CampaignOption,
@@ -21,7 +24,7 @@ from skyledger.cli.common import (
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.audit_log import AuditEntry, build_audit_log
-from skyledger.protocol.control import ApproveStage, Cancel, Pause, RaiseExclusionLimit, Resume
+from skyledger.protocol.control import ApproveStage, Cancel, Pause, Prioritize, RaiseExclusionLimit, Resume
 from skyledger.protocol.operator import CLOSED_STATES, Status
 from skyledger.system.errors import InputError
 
@@ -113,6 +116,34 @@ def approve_stage(
         return await client.get_status(name)
 
     _print_state(run_as_operator(cluster_path, site, commit_approval), as_json=as_json)
+
+
+def prioritize_cone(
+    cone: Annotated[
+        str | None, typer.Option(metavar="RA,DEC,RADIUS", help="In degrees. Replaces any earlier cone.")
+    ] = None,
+    is_cleared: Annotated[bool, typer.Option("--clear", help="Return to the usual order.")] = False,
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """Run the shards near a cone, and all that they read, before any other job."""
+    from skyledger.plan.search import find_cone_shards
+
+    if is_cleared == (cone is not None):
+        raise InputError("expected either --cone or --clear")
+    region = None if cone is None else msgspec.structs.astuple(parse_cone(cone))
+
+    async def commit_priority(client: OperatorClient) -> Status:
+        name, shards = await client.resolve_campaign(campaign), []
+        if region and not (shards := find_cone_shards((await client.get_records(name)).spec.graph, *region)):
+            raise InputError(f"campaign {name} has no shard in the cone {cone}")
+        await client.commit_action(name, Prioritize(region, BitMap(shards).serialize()), reason)
+        return await client.get_status(name)
+
+    _print_state(run_as_operator(cluster_path, site, commit_priority), as_json=as_json)
 
 
 def show_audit_log(

@@ -33,6 +33,7 @@ COMMANDS = {
     "campaign list": "campaigns:list_campaigns",
     "campaign prune": "campaigns:prune_campaign",
     "campaign approve": "control:approve_stage",
+    "campaign prioritize": "control:prioritize_cone",
     "campaign usage": "usage:show_usage",
     "campaign raise-limit": "control:raise_exclusion_limit",
     "jobs failed": "jobs:show_failures",

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from pyroaring import BitMap
+
 from skyledger.ledger.approval import find_approval_refusal
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.state import Ledger
@@ -48,6 +50,8 @@ def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | Non
             return find_approval_refusal(campaign, stage_name)
         case control.ExcludeJobs(job_sets):
             return find_invalid_jobs(campaign.graph, job_sets) or _find_survey_job(campaign.graph, job_sets)
+        case control.Prioritize(_, shards):
+            return _find_invalid_shards(campaign.graph, shards)
         case control.RetryJobs(job_sets):
             return find_invalid_jobs(campaign.graph, job_sets)
         case control.RaiseExclusionLimit(fraction) if not campaign.max_excluded_fraction <= fraction <= 1:
@@ -86,6 +90,16 @@ def find_invalid_jobs(graph: BlockGraph, job_sets: Sequence[JobSet]) -> str | No
             decode_jobs(graph, job_set.block, job_set.jobs)
     except ValueError as error:
         return str(error)
+    return None
+
+
+def _find_invalid_shards(graph: BlockGraph, serialized: bytes) -> str | None:
+    try:
+        shards = BitMap.deserialize(serialized)
+    except (ValueError, IndexError):
+        return "shards is not a serialized bitmap"
+    if shards and shards.max() >= graph.shard_count:
+        return f"shards has {shards.max()}, but the plan has {graph.shard_count} shards"
     return None
 
 

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from skyledger.config.redaction import redact_credentials
 from skyledger.ledger.exclusions import ActionEffect, iterate_effects
@@ -74,6 +75,8 @@ def describe_record(record: AuditRecord, effect: ActionEffect) -> AuditEntry:
                 details["unaffected_job_count"] = unaffected_job_count
         case control.UpdatePipeline(pipeline):
             details = {"version": pipeline.version}
+        case control.Prioritize(cone, shards):
+            details = {"cone": cone, "shard_count": len(BitMap.deserialize(shards))}
         case control.Published(root_digest):
             details = {"root_digest": root_digest.hex()}
         case _:

@@ -67,6 +67,7 @@ class Campaign:
         self.actions: list[AuditRecord] = []
         self.max_excluded_fraction = spec.policy.max_excluded_fraction
         self.unapproved_stages = [stage.name for stage in spec.graph.stages if stage.needs_approval]
+        self.priority_shards = BitMap()
         self.is_paused = False
         self.awaits_supersession = False
         self.is_cancelled = False
@@ -256,6 +257,8 @@ class Campaign:
                 self.max_excluded_fraction = fraction
             case control.ApproveStage(stage_name):
                 self.unapproved_stages = [name for name in self.unapproved_stages if name != stage_name]
+            case control.Prioritize(_, shards):
+                self.priority_shards = BitMap.deserialize(shards)
             case control.UpdatePipeline(pipeline):
                 self.pipeline, self.pipeline_digest = pipeline, hash_pipeline(self.spec.plan, pipeline)
                 self.pipeline_digests.add(self.pipeline_digest)

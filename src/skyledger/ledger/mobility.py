@@ -30,7 +30,19 @@ def split_unaccepted_blocks(campaign: Campaign, owner: str, sites: Iterable[str]
 
 def find_awaited_blocks(campaign: Campaign, site: str) -> BitMap:
     """R23.3: return the unaccepted blocks that those of `site` read, directly or not, over any edge."""
-    awaited, readers = BitMap(), campaign.unaccepted_blocks[site]
+    return _find_unaccepted_inputs(campaign, campaign.unaccepted_blocks[site])
+
+
+def find_priority_blocks(campaign: Campaign) -> BitMap:
+    """Return the unaccepted blocks that must be accepted before all of `priority_shards` are."""
+    groups = (phase.groups for phase in campaign.phases if phase.groups and campaign.priority_shards)
+    blocks = BitMap(block for items in groups for shard in campaign.priority_shards for block in items[shard])
+    blocks -= campaign.accepted_blocks
+    return blocks | _find_unaccepted_inputs(campaign, blocks)
+
+
+def _find_unaccepted_inputs(campaign: Campaign, readers: BitMap) -> BitMap:
+    awaited = BitMap()
     while readers:
         sources = BitMap(itertools.chain.from_iterable(map(campaign.graph.all_inputs.__getitem__, readers)))
         readers = sources - campaign.accepted_blocks - awaited

@@ -73,3 +73,10 @@ def find_shard_cells(graph: BlockGraph) -> Shards:
     errors = [compute_separations(*compute_centers(row, order), ra, dec) for order, row in enumerate(cells)]
     orders = np.argmin(errors, axis=0)
     return Shards(cells[orders, np.arange(len(orders))], orders)
+
+
+def find_cone_shards(graph: BlockGraph, ra: float, dec: float, radius_deg: float) -> list[int]:
+    """Return the shards whose bounding circle overlaps the cone."""
+    separations = compute_separations(*convert_to_ra_dec(np.array(graph.shard_centers).T), ra, dec)
+    radii = math.degrees(MAX_CELL_RADIUS * compute_cell_side(0)) / 2.0 ** find_shard_cells(graph).orders
+    return list(np.flatnonzero(separations <= radius_deg + radii).tolist())

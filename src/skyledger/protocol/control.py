@@ -54,6 +54,13 @@ class ApproveStage(Message, frozen=True, tag="approve_stage"):
     stage: str
 
 
+class Prioritize(Message, frozen=True, tag="prioritize"):
+    """Sites first run `shards` and all that they read. It replaces any earlier priority."""
+
+    cone: tuple[float, float, float] | None  # RA, Dec and radius in degrees, for the audit log.
+    shards: bytes  # A serialized `BitMap`. Empty without a `cone`.
+
+
 class UpdatePipeline(Message, frozen=True, tag="update_pipeline"):
     pipeline: PipelineSpec
 
@@ -133,6 +140,7 @@ Action = (
     | RetryJobs
     | RaiseExclusionLimit
     | ApproveStage
+    | Prioritize
     | UpdatePipeline
     | SiteAction
     | LocalAction

@@ -4,17 +4,12 @@ The caller's process derives it from the ledger's records. Nothing of it is stor
 """
 
 import asyncio
-import math
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from skyledger.client.operator import OperatorClient
-from skyledger.plan.graph import BlockGraph
-from skyledger.plan.healpix import MAX_CELL_RADIUS, compute_cell_side
-from skyledger.plan.images import convert_to_ra_dec
-from skyledger.plan.search import compute_separations, find_shard_cells
+from skyledger.plan.search import find_cone_shards
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.release import BuildRequest, CandidateSelection, SkyCone
 from skyledger.release import layout
@@ -67,7 +62,7 @@ async def load_release_root(
 
 def _select_shards(records: CampaignRecords, cone: SkyCone | None) -> layout.CandidateExtent:
     graph = records.spec.graph
-    selected = _find_cone_shards(graph, cone) if cone else range(graph.shard_count)
+    selected = find_cone_shards(graph, cone.ra, cone.dec, cone.radius) if cone else range(graph.shard_count)
     shards = [
         shard
         for shard in selected
@@ -81,10 +76,3 @@ def _select_shards(records: CampaignRecords, cone: SkyCone | None) -> layout.Can
             "and none is accepted"
         )
     return layout.CandidateExtent(NOTICE, cone, len(selected) - len(shards), shards)
-
-
-def _find_cone_shards(graph: BlockGraph, cone: SkyCone) -> list[int]:
-    """Return the shards whose bounding circle overlaps `cone`."""
-    separations = compute_separations(*convert_to_ra_dec(np.array(graph.shard_centers).T), cone.ra, cone.dec)
-    radii = math.degrees(MAX_CELL_RADIUS * compute_cell_side(0)) / 2.0 ** find_shard_cells(graph).orders
-    return list(np.flatnonzero(separations <= cone.radius + radii).tolist())

@@ -5,6 +5,7 @@ from collections.abc import Collection, Container, Generator, Sequence
 
 import numpy as np
 
+from skyledger.ledger.mobility import find_priority_blocks
 from skyledger.plan.regions import order_for_sweep, sample_region
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.specs.stages import Dimension, compute_heights
@@ -24,6 +25,7 @@ def order_blocks(
 ) -> Generator[None, None, list[int]]:
     """Return the urgent blocks, and then the others by phase. Yields between steps.
 
+    Before all of them comes what an operator has prioritized, in that same order.
     `ending_phases` run the stages with the longest chain of readers first, instead of shard by shard.
     """
     graph, ledger = campaign.graph, campaign.ledger
@@ -44,6 +46,8 @@ def order_blocks(
         if phase in ending_phases:
             ordered.sort(key=lambda block: -heights[graph.get_stage_name(block)])
         blocks += ordered
+    if priority_blocks := find_priority_blocks(ledger):
+        blocks.sort(key=lambda block: block not in priority_blocks)
     return blocks
 
 

@@ -7,7 +7,7 @@ from itertools import chain, islice
 
 from pyroaring import BitMap
 
-from skyledger.protocol.control import ExcludeJobs, RetryJobs, UpdatePipeline
+from skyledger.protocol.control import ExcludeJobs, Prioritize, RetryJobs, UpdatePipeline
 from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.operator import RefusedWorkers
 from skyledger.protocol.problems import Problem, ProblemKind
@@ -371,6 +371,8 @@ class Scheduler:
                         self.queue.demands.reset_demand(item.block, jobs)
                     blocks = (item.block for item in job_sets)
                     self._refresh_blocks(itertools.filterfalse(self.queue.is_unopened, blocks))
+                case Prioritize():
+                    self.queue.start_rebuild()
                 case UpdatePipeline():
                     self.attributor.record_pipeline_update()
                     for lease in self.leases:
