@@ -25,7 +25,9 @@ STAGES = {
         IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job"
     ),  # Needs a low --scale.
     "batch_function": StageConfig(IMAGE_OUTPUTS, batch_function="benchmarks.pipelines:echo_batch"),
-    "async_sleep": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job_after_sleep"),
+    "async_sleep": StageConfig(
+        IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job_after_sleep", shares_module_state=True
+    ),
     "20_mb": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_large_image"),
     "timeout_s": StageConfig(IMAGE_OUTPUTS, function="benchmarks.pipelines:echo_job", timeout_s=60),
     "command": StageConfig(IMAGE_OUTPUTS, command=("touch", *IMAGE_OUTPUTS)),

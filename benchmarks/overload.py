@@ -41,15 +41,20 @@ IN_MOVED_TO = 0x80
 
 
 def build_scenario(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
-    stages = "benchmarks.overload_stages"
+    stages, shared = "benchmarks.overload_stages", {"shares_module_state": True}
     return {
         "name": "overload",
         "exposures": {"synthetic": {"count": options.exposures, "ra": [10, 25], "dec": [-30, -20]}},
         "sky": {"patch_order": 8, "shard_order": 7},  # Small shards, so that acceptance is continuous.
         "shares": {SITE: 1, "westhaven": 0, "northmoor": 0},
         "pipeline": {
-            "image": {"function": f"{stages}:calibrate_image", "outputs": ["image", "mask"]},
-            "patch": {"function": f"{stages}:stack_images", "inputs": ["image"], "outputs": ["coadd"]},
+            "image": {"function": f"{stages}:calibrate_image", "outputs": ["image", "mask"], **shared},
+            "patch": {
+                "function": f"{stages}:stack_images",
+                "inputs": ["image"],
+                "outputs": ["coadd"],
+                **shared,
+            },
             "parameters": {
                 "duration_path": str(directory / "duration"),
                 "output_bytes": options.output_bytes,

@@ -60,4 +60,8 @@ A module above the instance limit pays for a new child and a partial comparison:
 - Importing the modules again in the same process (not built). It repeats their effects on libraries, and `set_start_method` or a registration then raises.
 - Comparing in a shared child too, and ending the sharing after a change. That worked, but an async function with a module-level client or semaphore would need a process for each of thousands of concurrent jobs.
 
-**Open** (`tests/known_bugs/test_module_state.py`). Concurrent async calls share their modules. A library's state is not compared, because most libraries fill caches in every first job.
+[A fork for each job](forked-jobs.md) later replaced the comparison.
+
+**Concurrent async calls** still shared a child above 64 slots, and generators from two, so a result depended on the worker's `--slots`.
+They now share only with `shares_module_state` or `in_worker`. Otherwise each call has a fork, up to one for each 20 MiB of the worker's memory, and the log names the key
+(`test_async_call_does_not_see_the_cache_of_a_concurrent_one`). The cost falls on workers with hundreds of sleeping slots, as in the history tests and two benchmarks, which now set the key.

@@ -29,7 +29,7 @@ Tests: `test_partial_output_does_not_count_if_a_function_is_terminated_in_two_ru
 A prototype put a process with `sigwaitinfo` in the function's group. When an outside process terminated the function and its script, the script's trap ran `kill 0`,
 and the prototype saw the job as the sender in 48 of 50 runs, so it would accept the partial output. In 5 of 300 correct runs the sender had already been reaped.
 
-**Open: a signal that reaches only a subprocess** (`tests/known_bugs/test_pipelines.py`). Linux reports a process's end only to its parent, which here ignores it, and to a tracer.
+**A signal that reaches only a subprocess** stayed open until [tracing](tracing-attempts.md), and for unobserved jobs [longer](unobserved-signals.md). Linux reports a process's end only to its parent, which here ignores it, and to a tracer.
 A prototype ran four jobs under a tracer that recorded each SIGTERM:
 
 | Job | Output | What the tracer saw |

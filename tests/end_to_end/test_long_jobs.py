@@ -37,8 +37,11 @@ faults = [
 ]
 
 [pipeline]
-image = {{ function = "pipeline:calibrate_image", outputs = ["image"] }}
-patch = {{ function = "pipeline:stack_patch", inputs = ["image"], outputs = ["coadd"] }}
+image = {{ function = "pipeline:calibrate_image", outputs = ["image"], shares_module_state = true }}
+patch.function = "pipeline:stack_patch"
+patch.inputs = ["image"]
+patch.outputs = ["coadd"]
+patch.shares_module_state = true
 parameters = {{ log_path = "{log_path}", job_s = {job_s} }}
 
 [testbed]

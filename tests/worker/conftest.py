@@ -83,6 +83,8 @@ def install_pipeline(create_site, tmp_path, monkeypatch):
 @pytest.fixture
 def install_function(install_pipeline, monkeypatch):
     def install(body, definition="def", header="", stage="image", imports="", **keys):
+        if definition == "shared async def":  # Its concurrent calls have one child.
+            definition, keys["shares_module_state"] = "async def", True
         body = textwrap.indent(textwrap.dedent(body), "    ")
         source = SOURCE.format(body=body, definition=definition, header=header, stage=stage, imports=imports)
         # Only a real inspection lists the libraries that a fork server imports.

@@ -49,7 +49,8 @@ def share_processes(monkeypatch):
 def recording_site(install_pipeline, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("TEST_DIRECTORY", str(tmp_path))
-    return install_pipeline(FUNCTIONS, image={"function": f"{PIPELINE_MODULE}:record_process"})
+    keys = {"function": f"{PIPELINE_MODULE}:record_process", "shares_module_state": True}
+    return install_pipeline(FUNCTIONS, image=keys)
 
 
 def grant_detectors(site, detectors):
@@ -79,7 +80,8 @@ def test_crash_fails_only_its_own_job(install_pipeline, monkeypatch, key, name):
             await site.wait_until_idle()
 
     monkeypatch.setenv("WORKER_PID", str(os.getpid()))
-    keys = {"function": None} | {key: f"{PIPELINE_MODULE}:{name}"}
+    keys = {"function": None, "shares_module_state": name not in ("image", "image_batch")}
+    keys |= {key: f"{PIPELINE_MODULE}:{name}"}
     site = install_pipeline(FUNCTIONS, image=keys)
     uvloop.run(run_lease())
     detectors = list_detectors(site)
@@ -135,7 +137,7 @@ async def image(job):
     await asyncio.sleep(0.1)
     return {"image": b"x" * 100_000, "mask": b""}
 """
-    site = install_pipeline(FUNCTIONS + source)
+    site = install_pipeline(FUNCTIONS + source, image={"shares_module_state": True})
     uvloop.run(run_block())
     assert not site.failures and site.read_outputs(IMAGE_BLOCK, "image") == [b"x" * 100_000] * 189
 

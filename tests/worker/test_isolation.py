@@ -17,7 +17,7 @@ from skyledger.protocol.resources import Resources
 from skyledger.worker.processes import runner
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, wait_until
 
-parametrize_definitions = pytest.mark.parametrize("definition", ["def", "async def"])
+parametrize_definitions = pytest.mark.parametrize("definition", ["def", "async def", "shared async def"])
 
 
 def build_command_keys(script):
@@ -45,7 +45,7 @@ def assert_jobs_succeed(site, job_count):
 def test_shared_child_has_its_own_process_group_in_the_session_of_its_worker(install_function):
     assert_jobs_succeed(
         install_function(
-            f"assert (os.getsid(0), os.getpgrp()) == ({os.getsid(0)}, os.getpid())", "async def"
+            f"assert (os.getsid(0), os.getpgrp()) == ({os.getsid(0)}, os.getpid())", "shared async def"
         ),
         1,
     )
@@ -79,14 +79,15 @@ def test_job_inherits_no_permissions_from_the_previous_job(install_function, sta
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(("definition", "shared_count"), [("async def", 0), ("shared async def", 1)])
 def test_memory_limits_the_children_of_a_function_that_cannot_share_one(
-    install_function, tmp_path, monkeypatch
+    install_function, tmp_path, monkeypatch, definition, shared_count
 ):
     monkeypatch.setattr(runner, "CHILD_MEMORY_MIB", 500)
     body = "pathlib.Path('tmp').touch(); (DIRECTORY / f'{os.getpgrp()}.pid').touch()"
-    site = install_function(body, "async def", unchecked_inputs=("{pipeline}/*.pid",))
+    site = install_function(body, definition, unchecked_inputs=("{pipeline}/*.pid",))
     run_jobs(site, 20, slot_count=20)
-    assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == 1 + 2
+    assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == shared_count + 2
 
 
 @pytest.mark.slow
@@ -265,7 +266,8 @@ def test_sigterm_uses_an_attempt_only_if_its_sender_is_unknown(
             await (worker if is_drained else site.wait_until_idle())
 
     path = tmp_path_factory.mktemp("markers") / "pid"
-    site = install_function("pass", observe=observe, **build_command_keys(f"echo $$ > {path}; sleep 100"))
+    keys = build_command_keys(f"echo $$ > {path}; sleep 100")
+    site = install_function("pass", observe=observe, checks_exit_codes=True, **keys)
     uvloop.run(signal_job())
     assert not site.completions and bool(site.failures) != (is_drained or observe)
 
@@ -356,7 +358,7 @@ def test_value_is_read_before_a_later_library_replaces_it(install_function, tmp_
 
 def assert_program_is_killed_with_its_supervisor(install_function, tmp_path, wrapper, delay_s):
     script = f"{wrapper} sleep 60 & echo $! >> {tmp_path}/pids; sleep {delay_s}; kill -9 $PPID; wait"
-    run_jobs(install_function("pass", observe=False, **build_command_keys(script)), 1)
+    run_jobs(install_function("pass", observe=False, checks_exit_codes=True, **build_command_keys(script)), 1)
     for pid in map(int, (tmp_path / "pids").read_text().split()):
         with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid)) as process:
             assert select.select([process], [], [], 10)[0], f"process {pid} still runs"

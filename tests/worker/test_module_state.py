@@ -172,6 +172,12 @@ def test_shares_module_state_keeps_the_process(install_function, tmp_path, defin
 
 
 @pytest.mark.slow
+def test_async_call_does_not_see_the_cache_of_a_concurrent_one(install_function, caplog):
+    assert_jobs_succeed(install_function(SCALE_FLAT, "async def", CACHED_FLAT), 6)
+    assert caplog.text.count("pipeline.image.shares_module_state = true lets them share one") == 1
+
+
+@pytest.mark.slow
 def test_thread_of_the_import_keeps_no_state_for_the_next_job(install_function):
     header = """
 import threading

@@ -71,7 +71,7 @@ async def run_job(site, job):
         ("def", 1, {}),
         ("def", 2, {}),
         ("async def", 1, {}),
-        ("async def", 2, {}),
+        ("shared async def", 2, {}),
         ("def", 1, {"command": True}),
     ],
 )
@@ -252,7 +252,10 @@ def test_unobserved_stage_is_announced_and_recorded(install_function, monkeypatc
     if not keys:
         monkeypatch.setattr(observers, "find_tracing_problem", lambda: "not permitted")
     site = install_function(
-        "assert 'TracerPid:\\t0' in open('/proc/self/status').read()", "async def", **keys
+        "assert 'TracerPid:\\t0' in open('/proc/self/status').read()",
+        "async def",
+        checks_exit_codes=True,
+        **keys,
     )
     assert_jobs_succeed(site, 1)
     assert list_records(site)[0].unobserved_cause == cause
@@ -281,9 +284,11 @@ def test_setuid_program_fails_and_names_the_remedy(install_function, data_direct
     script = f"{program} -u > image"  # It exits with code 0 either way.
     keys = build_command_keys(script) if is_command else {}
     body = f"os.system({script!r}); return {{'image': pathlib.Path('image'), 'mask': b''}}"
-    run_jobs(site := install_function(body, **keys), 1)
-    assert "set observe = false" in site.get_failure_messages()[0].partition("\n")[0]
-    assert_jobs_succeed(site := install_function(body, observe=False, **keys), 1)
+    for observe in (True, False):
+        run_jobs(site := install_function(body, observe=observe, **keys), 1)
+        cause = site.get_failure_messages()[0].partition("\n")[0]
+        assert "set observe = false and checks_exit_codes = true" in cause
+    assert_jobs_succeed(site := install_function(body, observe=False, checks_exit_codes=True, **keys), 1)
     assert b"65534\n" in site.files.values()
 
 

@@ -8,12 +8,13 @@ from pathlib import Path
 import pytest
 import uvloop
 
+from skyledger.worker import observers
 from tests.worker.site import IMAGE_BLOCK, wait_until
 from tests.worker.test_isolation import assert_jobs_succeed, build_command_keys, run_jobs
 
 pytestmark = pytest.mark.slow
 
-parametrize_kinds = pytest.mark.parametrize("kind", ["def", "async def", "command"])
+parametrize_kinds = pytest.mark.parametrize("kind", ["def", "async def", "shared async def", "command"])
 
 
 @pytest.fixture
@@ -62,13 +63,57 @@ def signal_steps(site, directory, send_signal, run_count=1):
 
 
 @parametrize_kinds
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+@pytest.mark.parametrize(
+    ("number", "observe"), [(signal.SIGTERM, True), (signal.SIGHUP, True), (signal.SIGTERM, False)]
+)
 def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(
-    install_script, directory, caplog, kind, number
+    install_script, directory, caplog, kind, number, observe
 ):
-    site = install_script(kind, build_step(directory))
+    site = install_script(kind, build_step(directory), observe=observe)
     signal_steps(site, directory, lambda pid, _: os.kill(pid, number))
     assert not site.completions and not site.failures and number.name in caplog.text
+
+
+@pytest.fixture
+def refuse_ptrace(monkeypatch):
+    monkeypatch.setattr(observers, "find_tracing_problem", lambda: "not permitted")
+
+
+@pytest.mark.usefixtures("refuse_ptrace")
+@pytest.mark.parametrize(
+    ("body", "keys"),
+    [
+        ("os.system('true')", {}),
+        ("import signal; signal.signal(signal.SIGCHLD, signal.SIG_IGN); os.system('true')", {}),
+        ("pass", {"header": "os.system('true')"}),
+        ("pass", {"header": "os.system('true')", "definition": "async def", "in_worker": True}),
+        ("pass", {"imports": "import lens"}),
+        ("pass", build_command_keys("true")),
+        ("pass", {"function": None, "command": ("sh", "-c", ": > image > mask; sleep 60 &")}),
+    ],
+    ids=["job", "ignored_sigchld", "import", "in_worker", "library", "command", "orphan"],
+)
+def test_subprocess_needs_checks_exit_codes_without_ptrace(
+    install_function, directory, monkeypatch, body, keys
+):
+    (library_directory := directory / "site-packages").mkdir()
+    (library_directory / "lens.py").write_text("import os; os.system('true')")
+    monkeypatch.syspath_prepend(library_directory)
+    run_jobs(site := install_function(body, **keys), 1)
+    assert not site.completions and not site.failures
+    assert any("pipeline.image.checks_exit_codes = true" in (poll.problem or "") for poll in site.polls)
+    assert_jobs_succeed(install_function(body, checks_exit_codes=True, **keys), 1)
+
+
+@pytest.mark.usefixtures("refuse_ptrace")
+@pytest.mark.parametrize(
+    "keys",
+    [{}, {"shares_module_state": True}, {"function": None, "command": ("touch", "image", "mask")}],
+    ids=["function", "shared_state", "command"],
+)
+def test_job_without_subprocesses_needs_no_ptrace(install_function, keys):
+    header = "import io, pyarrow.csv; pyarrow.csv.read_csv(io.BytesIO(b'ra\\n1'))"  # It starts threads.
+    assert_jobs_succeed(install_function("pass", header=header, **keys), 3)
 
 
 @pytest.mark.parametrize(
@@ -85,9 +130,11 @@ def test_signal_counts_although_python_does_not_handle_it(install_script, direct
 
 
 @parametrize_kinds
-@pytest.mark.parametrize("target", [0, 1], ids=["subprocess", "parent"])
-def test_one_sigkill_uses_no_attempt(install_script, directory, kind, target):
-    site = install_script(kind, build_step(directory))
+@pytest.mark.parametrize(
+    ("target", "observe"), [(0, True), (1, True), (0, False)], ids=["subprocess", "parent", "unobserved"]
+)
+def test_one_sigkill_uses_no_attempt(install_script, directory, kind, target, observe):
+    site = install_script(kind, build_step(directory), observe=observe)
     signal_steps(site, directory, lambda *pids: os.kill(pids[target], signal.SIGKILL))
     assert read_images(site) == b"first half,second half" and not site.failures
 
@@ -101,8 +148,8 @@ def test_repeated_sigkill_fails_the_attempt(install_script, directory, kind):
 
 
 @pytest.mark.parametrize("run_count", [1, 2])
-def test_unobserved_function_runs_again_after_a_signal_to_its_group(install_script, directory, run_count):
-    site = install_script("def", build_step(directory, run_count), observe=False)
+def test_untraced_function_runs_again_after_a_signal_to_its_group(install_script, directory, run_count):
+    site = install_script("def", build_step(directory, run_count), observe=False, checks_exit_codes=True)
     signal_steps(site, directory, lambda pid, _: os.killpg(os.getpgid(pid), signal.SIGTERM), run_count)
     if run_count == 1:
         assert read_images(site) == b"first half,second half" and not site.failures
@@ -137,9 +184,10 @@ def test_suspension_discards_nothing(install_script, directory):
     assert site.list_done_jobs() == [0]
 
 
-def test_group_that_has_just_started_is_killed_with_its_supervisor(install_function, directory):
+@pytest.mark.parametrize("observe", [True, False])
+def test_group_that_has_just_started_is_killed_with_its_supervisor(install_function, directory, observe):
     script = f"sleep 3; setsid sh -c 'echo $$ > {directory}/pid; kill -9 '$PPID'; exec sleep 60'"
-    run_jobs(install_function("pass", **build_command_keys(script)), 1)
+    run_jobs(install_function("pass", observe=observe, **build_command_keys(script)), 1)
     try:
         descriptor = os.pidfd_open(int((directory / "pid").read_text()))
     except ProcessLookupError:
@@ -151,8 +199,9 @@ def test_group_that_has_just_started_is_killed_with_its_supervisor(install_funct
         assert has_exited
 
 
-def test_function_finishes_after_its_own_sigkill_to_a_subprocess(install_function):
+@pytest.mark.parametrize("observe", [True, False])
+def test_function_finishes_after_its_own_sigkill_to_a_subprocess(install_function, observe):
     body = """
         with contextlib.suppress(subprocess.TimeoutExpired):
             subprocess.run(["sleep", "60"], timeout=0.1)"""
-    assert_jobs_succeed(install_function(body, header="import contextlib"), 2)
+    assert_jobs_succeed(install_function(body, header="import contextlib", observe=observe), 2)

@@ -79,6 +79,7 @@ class StageConfig(Section, frozen=True):
     in_worker: bool = False
     unchecked_inputs: Annotated[tuple[str, ...], Meta(max_length=256)] = ()
     shares_module_state: bool = False
+    checks_exit_codes: bool = False
 
     def __post_init__(self) -> None:
         self._validate_settings()

@@ -58,6 +58,12 @@ class FunctionStage:
         return self.style is not CallStyle.SYNC and not self.config.timeout_s
 
     @property
+    def can_share_process(self) -> bool:
+        """Whether concurrent calls may have one process, and therefore one copy of each module."""
+        config = self.config
+        return self.is_cooperative and (config.shares_module_state or config.in_worker or config.is_builtin)
+
+    @property
     def can_run_in_worker(self) -> bool:
         config = self.config
         return config.in_worker and self.is_cooperative and not (config.memory_gb or config.cores)

@@ -8,6 +8,7 @@ import os
 import re
 import struct
 import sys
+from collections.abc import Collection
 
 from skyledger.software.system_calls import (
     ARCHITECTURES,
@@ -49,10 +50,13 @@ def get_architecture() -> Architecture:
     return ARCHITECTURES[machine]
 
 
-def install_filter() -> None:
-    """Make this process and its descendants stop at `SYSTEM_CALLS`. It must be attached. Raises `OSError`."""
+def install_filter(operations: Collection[str] | None = None) -> None:
+    """Make this process and its descendants stop at `SYSTEM_CALLS`, or only at those with `operations`.
+
+    It must be attached. Raises `OSError`.
+    """
     architecture = get_architecture()
-    instructions = build_filter(architecture)
+    instructions = build_filter(architecture, operations)
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *item) for item in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
     arguments = (architecture.seccomp_number, _SECCOMP_SET_MODE_FILTER, _SECCOMP_FILTER_FLAG_SPEC_ALLOW)
@@ -62,14 +66,19 @@ def install_filter() -> None:
         raise _build_error("seccomp")
 
 
-def build_filter(architecture: Architecture) -> list[tuple[int, int, int, int]]:
+def build_filter(
+    architecture: Architecture, operations: Collection[str] | None = None
+) -> list[tuple[int, int, int, int]]:
     """Return classic BPF: each opcode, its jumps for true and for false, and its constant."""
     trace, allow = (_RETURN, 0, 0, _TRACE), (_RETURN, 0, 0, _ALLOW)
+    unknown = trace if operations is None else allow
     instructions = [
-        *[(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, architecture.audit_number), trace],
-        *[(_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_GREATER, 0, 1, HIGHEST_REVIEWED_NUMBER), trace],
+        *[(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, architecture.audit_number), unknown],
+        *[(_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_GREATER, 0, 1, HIGHEST_REVIEWED_NUMBER), unknown],
     ]
     for number, call in architecture.calls.items():
+        if operations is not None and call.operation not in operations:
+            continue
         body = [trace]
         if call.condition:
             index, value = call.condition

@@ -237,7 +237,7 @@ class Recorder:
     def _record_program(self, tracee: Tracee, path: str) -> str:
         """Return the path of its interpreter, or ""."""
         status, interpreter = os.stat(path), _read_interpreter(tracee, path)
-        if not interpreter and _would_change_identity(path, status):
+        if not interpreter and would_change_identity(path, status):
             self.note_interference(
                 self._context.label_path(path), f"the job ran the setuid or setgid program {path}"
             )
@@ -421,7 +421,7 @@ class Recorder:
         )
 
 
-def _would_change_identity(path: str, status: os.stat_result) -> bool:
+def would_change_identity(path: str, status: os.stat_result) -> bool:
     """Whether the program would get another user or group if it were not traced."""
     changes_user = status.st_mode & stat.S_ISUID and status.st_uid != os.geteuid()
     changes_group = (

@@ -16,11 +16,11 @@ from skyledger.software.calls import decode_call
 from skyledger.software.context import Context
 from skyledger.software.import_hook import inject_import_hook
 from skyledger.software.kernel import WAIT_FLAGS, Ptrace, Tracee, install_filter
-from skyledger.software.recorder import MARKER_PREFIX, Recorder
+from skyledger.software.recorder import MARKER_PREFIX, Recorder, would_change_identity
 from skyledger.software.signals import SignalMonitor
 from skyledger.software.system_calls import HIGHEST_REVIEWED_NUMBER, SystemCall
 
-__all__ = ["WAIT_FLAGS", "Tracer", "find_tracing_problem", "install_filter"]
+__all__ = ["WAIT_FLAGS", "SignalTracer", "Tracer", "find_tracing_problem", "install_filter"]
 
 ResultHandler = Callable[[int], None]
 
@@ -41,6 +41,8 @@ class Tracer:
     Without it, tracees stop at every system call, and continue untraced when the tracer exits.
     """
 
+    operations: tuple[str, ...] | None = None  # The argument of `install_filter`.
+
     def __init__(self, recorder: Recorder, uses_filter: bool = True) -> None:
         self._recorder = recorder
         self._uses_filter = uses_filter
@@ -52,7 +54,8 @@ class Tracer:
     def failure_hint(self) -> str:
         """Explains a failure that tracing may have caused. It is usually empty."""
         cause = self._recorder.interference
-        return cause and f"{cause}, which does not work in an observed job; set observe = false"
+        remedy = "set observe = false and checks_exit_codes = true"
+        return cause and f"{cause}, which does not work under a tracer; {remedy}"
 
     def attach(self, pid: int) -> None:
         """`pid` must wait until this returns. Raises `OSError`."""
@@ -182,6 +185,21 @@ class Tracer:
             case _:
                 return functools.partial(recorder.record_opaque_call, kind.name)
         return None
+
+
+class SignalTracer(Tracer):
+    """Sees only the signals of an unobserved job. No call that names a file stops, and no hook is loaded."""
+
+    operations = ("sigkill", "death_signal", "ptrace", "container")
+
+    def _finish_execution(self, thread: _Thread) -> None:
+        thread.handle_result = None
+        if (former_pid := self._ptrace.read_event_pid(thread.pid)) != thread.pid:
+            self._remove_thread(former_pid, 0)
+        link = f"/proc/{thread.pid}/exe"
+        if not self._recorder.is_in_container(thread) and would_change_identity(link, os.stat(link)):
+            path = os.readlink(link)
+            self._recorder.note_interference(path, f"the job ran the setuid or setgid program {path}")
 
 
 @functools.cache

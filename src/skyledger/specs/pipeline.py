@@ -82,13 +82,15 @@ class StageSpec(StoredMap, frozen=True):
     in_worker: Annotated[bool, AddedIn(3)] = False
     # Paths, "row.COLUMN", "env.NAME" and "network.HOST:PORT" that are neither recorded nor compared (R18).
     unchecked_inputs: Annotated[tuple[str, ...], AddedIn(4)] = ()
-    # Whether later jobs may see what a function's job has changed in the pipeline's modules, such as a cache.
+    # Whether other jobs may see what a function's job has changed in the pipeline's modules, such as a cache.
     shares_module_state: Annotated[bool, AddedIn(4)] = False
     # The SHA-256 of each further script that a name from data may select, by its relative path.
     reachable_scripts: Annotated[dict[str, str], AddedIn(4)] = {}
     # Jobs get only these environment variables and PATH. None passes all.
     variables: Annotated[tuple[str, ...] | None, AddedIn(5)] = None
-    observe: Annotated[bool, AddedIn(5)] = True  # False runs the jobs without a tracer.
+    observe: Annotated[bool, AddedIn(5)] = True  # False records nothing that the jobs read.
+    # Whether a job fails whenever one of its subprocesses does. An unobserved job then needs no tracer.
+    checks_exit_codes: Annotated[bool, AddedIn(5)] = False
 
     @property
     def is_synthetic(self) -> bool:

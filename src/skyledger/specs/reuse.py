@@ -25,6 +25,7 @@ _IGNORED_FIELDS = frozenset(
         "shares_module_state",
         "variables",
         "observe",
+        "checks_exit_codes",
         "submitted_files",
         "image",
         "patch",

@@ -4,6 +4,7 @@ import contextlib
 import glob
 import mmap
 import os
+import signal
 
 
 def read_resident_bytes(pid: int) -> int:
@@ -16,6 +17,13 @@ def read_cpu_seconds(pid: int) -> float:
     """Return the user and system time of the process, and of the children that it has waited for."""
     fields = read_proc_file(f"/proc/{pid}/stat").rpartition(b")")[2].split()
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+
+
+def has_reaped_children(pid: int) -> bool:
+    """Return True also if that is unknown: the kernel counts no child of a process that ignores SIGCHLD."""
+    fields = read_proc_file(f"/proc/{pid}/stat").rpartition(b")")[2].split()
+    # These fields are `cminflt` and `sigignore`.
+    return not fields or bool(int(fields[8]) or int(fields[30]) >> signal.SIGCHLD - 1 & 1)
 
 
 def read_thread_states(pid: int) -> set[bytes]:

@@ -32,6 +32,10 @@ class StageJobs:
     def is_cooperative(self) -> bool:
         return isinstance(self.stage, FunctionStage) and self.stage.is_cooperative
 
+    @property
+    def can_share_process(self) -> bool:
+        return isinstance(self.stage, FunctionStage) and self.stage.can_share_process
+
 
 @dataclass(frozen=True, slots=True, eq=False)
 class JobGroup(StageJobs):

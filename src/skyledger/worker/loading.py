@@ -92,7 +92,7 @@ class CampaignLoader:
             if not isinstance(stage, FunctionStage) or stage.function or not stage.can_run_in_worker:
                 continue
             if stage.has_import_side_effects:
-                reason = "its import changes the process's settings, or leaves a file or a process"
+                reason = "its import changes the process's settings, leaves a file, or starts a process"
             elif stage.config.variables is not None:
                 reason = "the stage sets variables"
             elif not is_first_import:

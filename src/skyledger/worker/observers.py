@@ -34,6 +34,16 @@ class Verdict(NamedTuple):
     is_contradiction: bool = False  # Whether `record` differs from what `submit` saw.
 
 
+class SignalCheck(NamedTuple):
+    """How a worker rules out that an outside signal has ended a subprocess of an unobserved job (R19).
+
+    Linux reports a process's end only to its parent and to a tracer. The default needs no such check.
+    """
+
+    needs_tracer: bool = False
+    subprocess_problem: str = ""  # Why no attempt with a subprocess counts.
+
+
 class StageObserver:
     """One for each stage of a loaded pipeline. Its methods block."""
 
@@ -51,6 +61,8 @@ class StageObserver:
             pipeline.spec, stage_name, directory, variables, variable_key
         )
         self.unobserved_cause = _find_unobserved_cause(config)
+        is_covered = config.checks_exit_codes or not self.unobserved_cause
+        self.signal_check = SignalCheck() if is_covered else _choose_signal_check(pipeline, stage_name)
         self._own_files = pipeline.own_files
         self._checker = AttemptChecker(context)
         self._unobserved_record = context.build_unobserved_record(self.unobserved_cause)
@@ -127,9 +139,14 @@ def get_observer(pipeline: Pipeline, stage_name: str) -> StageObserver | None:
 
 
 def get_tracing_context(pipeline: Pipeline, stage_name: str) -> Context | None:
-    """Return None if the stage's jobs run without a tracer."""
+    """Return None if the stage's jobs are unobserved."""
     observer = get_observer(pipeline, stage_name)
     return observer.context if observer and not observer.unobserved_cause else None
+
+
+def get_signal_check(pipeline: Pipeline, stage_name: str) -> SignalCheck:
+    observer = get_observer(pipeline, stage_name)
+    return observer.signal_check if observer else SignalCheck()
 
 
 def attach_observations(results: Results, layers: Layers) -> Results:
@@ -156,6 +173,17 @@ def list_input_paths(config: StageSpec, batch: Batch) -> Sequence[str]:
             paths += job.external_inputs.values()
             paths += map(getattr(job, "row", {}).get, columns)
     return [path for path in paths if isinstance(path, str) and path.startswith("/")]
+
+
+def _choose_signal_check(pipeline: Pipeline, stage_name: str) -> SignalCheck:
+    if not (problem := find_tracing_problem()):
+        return SignalCheck(needs_tracer=True)
+    key = pipeline.spec.format_stage_key(stage_name)
+    return SignalCheck(
+        subprocess_problem=f"a job of {key} started a subprocess, which a signal may end unnoticed, because "
+        f"this worker cannot trace it ({problem}); allow ptrace, or make the job fail whenever a "
+        f"subprocess does and set {key}.checks_exit_codes = true"
+    )
 
 
 def _find_unobserved_cause(config: StageSpec) -> str:

@@ -26,7 +26,7 @@ from skyledger.software.context import Context
 from skyledger.software.observations import Observation
 from skyledger.system.procfs import list_descendants, read_thread_states
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
-from skyledger.worker.observers import get_observer, get_tracing_context
+from skyledger.worker.observers import get_observer, get_signal_check, get_tracing_context
 from skyledger.worker.processes import fork_server, preloading, supervisor
 from skyledger.worker.processes.environment import build_job_environment
 from skyledger.worker.processes.launches import Exit, Launch, Report, ReportRequest, encode_frame, read_frame
@@ -101,8 +101,9 @@ class ChildProcess:
         context: Context | None = None,
         ignored_paths: Sequence[str] = (),
         searches_path: bool = False,
+        traces_signals: bool = False,
     ) -> None:
-        """`environment` has a command's variables. With `context`, the program is traced."""
+        """`environment` has a command's variables. With `context`, the program is observed."""
         memory_mib = self.resources.memory_mib
         variables = dict(environment or {}) | (
             {"SKYLEDGER_MEMORY_MIB": str(memory_mib)} if memory_mib else {}
@@ -118,6 +119,7 @@ class ChildProcess:
             context,
             ignored_paths,
             searches_path,
+            traces_signals,
         )
         self._writer.write(encode_frame(launch))
 
@@ -296,7 +298,8 @@ class _ServerProcess:
             self._pipeline = pipeline
         context, parent_directory = get_tracing_context(pipeline, stage_name), tempfile.gettempdir()
         module_name = pipeline.spec.stages[stage_name].module_name
-        key = module_name, libraries, environment, context
+        allows_subprocesses = not any(get_signal_check(pipeline, stage_name))
+        key = module_name, libraries, environment, context, allows_subprocesses
         self._stage_servers = [server for server in self._stage_servers if server.requests.fileno() >= 0]
         if server := next((server for server in self._stage_servers if server.key == key), None):
             return server
@@ -308,7 +311,7 @@ class _ServerProcess:
             _open_pickle(
                 fork_server.ServerLaunch(arguments, environment, context, parent_directory)
             ) as launch,
-            _open_pickle(Preload(module_name, libraries, parent_directory)) as preload,
+            _open_pickle(Preload(module_name, libraries, parent_directory, allows_subprocesses)) as preload,
         ):
             self._stage_servers.append(server := _StageServer(requests.dup(), key))
             descriptors = [server_requests.fileno(), launch.fileno(), server.observation_descriptor]

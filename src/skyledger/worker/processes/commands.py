@@ -14,7 +14,13 @@ from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import LOG_OUTPUT, StageSpec
 from skyledger.system.clock import get_time
 from skyledger.worker.failures import InfrastructureError, ProcessError
-from skyledger.worker.observers import Layers, attach_observations, get_tracing_context, list_input_paths
+from skyledger.worker.observers import (
+    Layers,
+    attach_observations,
+    get_signal_check,
+    get_tracing_context,
+    list_input_paths,
+)
 from skyledger.worker.output_files import read_output_file
 from skyledger.worker.processes.arguments import ArgumentBuilder
 from skyledger.worker.processes.checks import IsolatedCall
@@ -73,6 +79,8 @@ class CommandCall(IsolatedCall):
         """Return the outcome and the duration, or else raise `ProcessError`."""
         config, pipeline = stage.config, self.group.pipeline
         timeout_s = config.timeout_s or DEFAULT_TIMEOUT_S
+        signal_check = get_signal_check(pipeline, batch.stage_name)
+        context = get_tracing_context(pipeline, batch.stage_name)
         child.start_program(
             await _build_arguments(ArgumentBuilder(stage, batch[0], child.scratch_directory)),
             config.max_file_bytes,
@@ -80,7 +88,8 @@ class CommandCall(IsolatedCall):
                 config.get_file_name(name) for name in config.returned_outputs if name != LOG_OUTPUT
             ],
             environment=self._context.fork_server.build_environment(pipeline, batch.stage_name),
-            context=get_tracing_context(pipeline, batch.stage_name),
+            context=context,
+            traces_signals=signal_check.needs_tracer,
             searches_path=child.name == (config.command or ())[0],
             ignored_paths=list_input_paths(config, batch),
         )
@@ -92,7 +101,9 @@ class CommandCall(IsolatedCall):
             event = await child.describe_timeout(f"timeout_s = {timeout_s:g}")
             await child.stop()
             raise child.build_error(event, child.log.take_text()) from None
-        self._layers = (outcome.report.observation,) if outcome.report else ()
+        if outcome.has_untraced_subprocess and signal_check.subprocess_problem:
+            raise InfrastructureError(signal_check.subprocess_problem)
+        self._layers = (outcome.report.observation,) if context and outcome.report else ()
         return outcome, get_time() - started_at
 
 

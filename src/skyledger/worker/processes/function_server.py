@@ -1,7 +1,7 @@
 """The main loop of a child process that calls one stage's function for its worker.
 
-The worker first sends a `Setup`, which the child answers after the import with None. Each later message is a
-list of `Request`s or a `ReplyBatch`. Alternatively, it sends only an `Inspection`.
+The worker first sends a `Setup`, and the child answers whether the import has had a subprocess. Each later
+message is a list of `Request`s or a `ReplyBatch`. Alternatively, the worker sends only an `Inspection`.
 A `SharedWorkspaceError` in place of a batch voids all running calls.
 """
 
@@ -97,7 +97,8 @@ def serve_calls(_launch: Launch, descriptors: list[int]) -> None:
         importlib.import_module(CONVERSION_LIBRARY)
     workspace.start_calls()
     server = _Server(channel, stage, workspace, import_state, setup)
-    channel.send_message(None)
+    workspace.reset_child_usage()  # `find_fork_problem` may have forked.
+    channel.send_message(workspace.has_import_subprocess)
     with contextlib.suppress(EOFError, ConnectionError):
         server.run()
 
@@ -116,6 +117,8 @@ def _inspect_stages(
     libraries, has_side_effects = lister.finish_list(), read_process_settings() != settings
     workspace.start_calls()
     has_side_effects |= not workspace.is_reusable
+    if not all(config.checks_exit_codes for config in configs.values()):
+        has_side_effects |= workspace.has_import_subprocess  # A worker cannot trace its own subprocesses.
     return {
         name: replace(stage, function=None, has_import_side_effects=has_side_effects, libraries=libraries)
         for name, stage in stages.items()

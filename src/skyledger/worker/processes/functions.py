@@ -18,7 +18,13 @@ from skyledger.software.observations import Observation, merge_observations
 from skyledger.system.errors import find_first_error
 from skyledger.worker.calls import ResultsCallback
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
-from skyledger.worker.observers import Layers, attach_observations, get_tracing_context, list_input_paths
+from skyledger.worker.observers import (
+    Layers,
+    attach_observations,
+    get_signal_check,
+    get_tracing_context,
+    list_input_paths,
+)
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
@@ -90,6 +96,8 @@ class FunctionProcess:
         self.layers: Layers = ()
         self._context = context
         self._tracing_context = get_tracing_context(key.pipeline, key.stage_name)
+        self._signal_check = get_signal_check(key.pipeline, key.stage_name)
+        self._is_traced = bool(self._tracing_context) or self._signal_check.needs_tracer
         stage = key.pipeline.stages[key.stage_name]
         assert isinstance(stage, FunctionStage)
         self._isolates_calls = not (
@@ -159,7 +167,11 @@ class FunctionProcess:
         )
         child_channel.close()
         child.start_program(
-            [], self._config.max_file_bytes, is_shared=self.key.is_shared, context=self._tracing_context
+            [],
+            self._config.max_file_bytes,
+            is_shared=self.key.is_shared,
+            context=self._tracing_context,
+            traces_signals=self._signal_check.needs_tracer,
         )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._exchange_messages(child, AsyncChannel(channel), tasks))
@@ -173,7 +185,7 @@ class FunctionProcess:
         assert child.server is not None
         if self.layers:
             self.layers = (*self.layers[:-1], merge_observations(self.layers[-1], report.observation))
-        else:
+        elif self._tracing_context:
             self.layers = (child.server.observation, report.observation, _NO_FACTS)
         self._signal_names += report.outside_signals
         child.check_interference(report, log)
@@ -181,7 +193,7 @@ class FunctionProcess:
     async def _request_report(
         self, child: ChildProcess, *, ends_job: bool, paths: Sequence[str] = (), log: str = ""
     ) -> None:
-        if self._tracing_context:
+        if self._is_traced:
             self._add_report(child, await child.request_report(ends_job=ends_job, ignored_paths=paths), log)
 
     async def _exchange_messages(
@@ -203,7 +215,8 @@ class FunctionProcess:
                     )
                 )
                 await channel.wait_for_message()
-                await channel.read_message()
+                if await channel.read_message():
+                    self._check_subprocess()
                 await self._request_report(child, ends_job=False)
                 # Every job would inherit the partial result of an import's subprocess.
                 check_outside_signals(self._signal_names, child.name, "")
@@ -248,6 +261,10 @@ class FunctionProcess:
                 if call := self._calls.get(reply.call_id):
                     await self._accept_reply(call, reply, batch, log)
 
+    def _check_subprocess(self) -> None:
+        if self._signal_check.subprocess_problem:
+            raise InfrastructureError(self._signal_check.subprocess_problem)
+
     def _check_signals(self, child: ChildProcess, batch: ReplyBatch, log: str) -> None:
         """A function without subprocesses ignores SIGTERM, so that its success counts during a drain."""
         names, self._signal_names = self._signal_names, []
@@ -256,8 +273,10 @@ class FunctionProcess:
         )
         if batch.has_subprocess or has_error:
             check_outside_signals(names, child.name, log)
-        if batch.has_subprocess and batch.has_sigterm and not self._tracing_context:
-            raise build_sigterm_error(child.name, log)
+        if batch.has_subprocess:
+            self._check_subprocess()
+            if batch.has_sigterm and not self._is_traced:
+                raise build_sigterm_error(child.name, log)
 
     async def _accept_reply(self, call: _PendingCall, reply: Reply, batch: ReplyBatch, log: str) -> None:
         try:

@@ -1,6 +1,6 @@
 """Has the kernel kill a job's process groups when its supervisor ends, even by SIGKILL.
 
-Only an unobserved job needs this, since the kernel kills all the tracees of a tracer.
+Only an untraced job needs this, since the kernel kills all the tracees of a tracer.
 """
 
 import contextlib

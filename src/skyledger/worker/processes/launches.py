@@ -24,9 +24,10 @@ class Launch(NamedTuple):
     # get one, because its many calls would then starve its worker and the machine's other nodes.
     starts_session: bool = True
     output_names: Sequence[str] = ()  # A command's output files, in its working directory.
-    context: Context | None = None  # None runs the program without a tracer.
+    context: Context | None = None  # None leaves the program unobserved.
     ignored_paths: Sequence[str] = ()  # A command's own inputs, which its record omits.
     searches_path: bool = False  # Whether the worker has found the command's program on PATH.
+    traces_signals: bool = False  # Whether a program without `context` gets a `SignalTracer`.
 
 
 class ReportRequest(NamedTuple):
@@ -49,6 +50,7 @@ class Exit(NamedTuple):
     was_signalled: bool = False  # The value of `SignalFlag`.
     unfinished_output: str = ""  # One of `output_names` whose writer was killed.
     report: Report | None = None
+    has_untraced_subprocess: bool = False
 
 
 def encode_frame(value: object) -> bytes:

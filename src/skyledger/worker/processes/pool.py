@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import weakref
 from collections import defaultdict
 from contextlib import AbstractAsyncContextManager, nullcontext
@@ -9,6 +10,8 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from skyledger.protocol.resources import Resources
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.processes.functions import FunctionProcess, ProcessContext, ProcessKey
+
+logger = logging.getLogger(__name__)
 
 IDLE_TIMEOUT_S = 30.0
 MAX_BISECTING_PROCESSES = 32
@@ -19,6 +22,7 @@ class FunctionPool:
         self._unshared_limit = asyncio.Semaphore(max_unshared_calls)
         self._shares_processes = shares_processes
         self._unshared_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
+        self._announced_stages: set[tuple[str, str]] = set()
         self._context = context
         self._idle_timers: defaultdict[ProcessKey, dict[FunctionProcess, asyncio.TimerHandle]]
         self._idle_timers = defaultdict(dict)
@@ -27,17 +31,29 @@ class FunctionPool:
         self._bisection_limit = asyncio.Semaphore(MAX_BISECTING_PROCESSES)
 
     def get_call_limit(self, group: JobGroup) -> AbstractAsyncContextManager[None]:
-        """A stage that has stopped sharing may have more slots than the worker has memory for children."""
-        is_unshared = (group.pipeline.spec.version, group.batch.stage_name) in self._unshared_stages
-        return self._unshared_limit if is_unshared else nullcontext()
+        """An async stage that does not share may have more slots than the worker has memory for children."""
+        if not group.is_cooperative or self._can_share(group):
+            return nullcontext()
+        stage_id = group.pipeline.spec.version, group.batch.stage_name
+        if self._shares_processes and not group.can_share_process and stage_id not in self._announced_stages:
+            self._announced_stages.add(stage_id)
+            logger.warning(
+                "each concurrent call of an async function has its own process; if no job changes the "
+                "result of another, %s.shares_module_state = true lets them share one",
+                group.pipeline.spec.format_stage_key(group.batch.stage_name),
+            )
+        return self._unshared_limit
+
+    def _can_share(self, group: JobGroup) -> bool:
+        stage_id = group.pipeline.spec.version, group.batch.stage_name
+        return group.can_share_process and stage_id not in self._unshared_stages
 
     def get_process(self, group: JobGroup) -> FunctionProcess:
         """Return a process for one call. It comes back to the pool when it is idle again."""
         pipeline, stage_name, resources = group.pipeline, group.batch.stage_name, group.lease.grant.resources
-        can_share = group.is_cooperative and (pipeline.spec.version, stage_name) not in self._unshared_stages
         # The jobs of one generator call already share a process, so its calls do on any number of slots.
         is_concurrent_generator = group.is_generator and self._context.slot_count > 1
-        is_shared = can_share and (self._shares_processes or is_concurrent_generator)
+        is_shared = self._can_share(group) and (self._shares_processes or is_concurrent_generator)
         # One job's memory limit does not apply to a process with concurrent jobs.
         memory_mib = 0 if is_shared or group.is_generator else resources.memory_mib
         key = ProcessKey(pipeline, stage_name, Resources(resources.cores, memory_mib), is_shared)

@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 
 from skyledger.pipeline.loader import Libraries
 from skyledger.software.evaluation import JOB_DIRECTORY_PREFIX
+from skyledger.system.procfs import has_reaped_children
 from skyledger.worker.processes.fork_server import prepare_server, serve_requests
 from skyledger.worker.processes.forks import fork_process, has_children
 from skyledger.worker.processes.function_server import serve_calls
@@ -46,13 +47,15 @@ class Preload(NamedTuple):
     module_name: str
     libraries: Libraries
     parent_directory: str
+    # False if only a child may run them, because nothing would notice a signal to one of this server.
+    allows_subprocesses: bool = True
 
     def run_server(self, tracer_pid: int) -> None:
         def serve_with_libraries() -> None:
             with tempfile.TemporaryDirectory(prefix=JOB_DIRECTORY_PREFIX, dir=self.parent_directory) as path:
                 os.chdir(path)
                 os.environ["TMPDIR"], tempfile.tempdir = _IMPORT_TMPDIR, None
-                can_share = _import_libraries(self.libraries.names, Path(path).name)
+                can_share = _import_libraries(self.libraries.names, Path(path).name, self.allows_subprocesses)
             os.chdir("/")
             if can_share:
                 leave_tracer(tracer_pid)
@@ -77,7 +80,7 @@ class Preload(NamedTuple):
             return False
 
 
-def _import_libraries(names: Sequence[str], directory_name: str) -> bool:
+def _import_libraries(names: Sequence[str], directory_name: str, allows_subprocesses: bool) -> bool:
     """Return False if the imports left state that forks would lose or must not share."""
 
     def record_new_path(event: str, arguments: tuple[Any, ...]) -> None:
@@ -94,6 +97,8 @@ def _import_libraries(names: Sequence[str], directory_name: str) -> bool:
     for name in names:
         with contextlib.suppress(Exception):  # A child imports the module again.
             values += vars(importlib.import_module(name)).values()
+    if not allows_subprocesses and has_reaped_children(pid):
+        return False
     # OpenBLAS stops its threads before a fork, and restarts them on demand.
     os.waitpid(fork_process(partial(os._exit, 0)), 0)
     values += gc.get_objects()

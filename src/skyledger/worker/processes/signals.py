@@ -25,7 +25,7 @@ def check_outside_signals(names: Collection[str], subject: str, log: str) -> Non
 
 
 def build_sigterm_error(subject: str, log: str) -> UnknownSenderError:
-    """For an unobserved function."""
+    """For a function without a tracer."""
     return UnknownSenderError(
         f"SIGTERM reached {subject}, so its subprocesses' output may be partial; if a script "
         f"runs `kill 0`, start it with start_new_session=True or `setsid -w`\n{log}",

@@ -30,7 +30,7 @@ from skyledger.software.tracer import WAIT_FLAGS
 from skyledger.system.errors import InfrastructureError
 from skyledger.system.file_versions import FileSnapshot
 from skyledger.system.process import exit_with_parent
-from skyledger.system.procfs import maximize_oom_score
+from skyledger.system.procfs import has_reaped_children, maximize_oom_score
 from skyledger.worker.processes.forks import adopt_orphans, fork_process, has_children, kill_descendants
 from skyledger.worker.processes.group_guard import GroupGuard
 from skyledger.worker.processes.launches import Exit, Launch, ReportRequest, encode_frame, receive_frame
@@ -140,13 +140,15 @@ class _Monitor:
         self, run: Callable[[], None], launch: Launch, parent_directory: str, connection: socket.socket
     ) -> None:
         self._launch, self._connection = launch, connection
-        self._traced = TracedProgram(run, launch.context, parent_directory) if launch.context else None
+        is_traced = launch.context or launch.traces_signals
+        self._traced = TracedProgram(run, launch.context, parent_directory) if is_traced else None
         self._pid = self._traced.pid if self._traced else fork_process(run)
         if self._traced:
             self._traced.recorder.ignore_paths(launch.ignored_paths)
         # When a tracer ends, the kernel kills all its tracees.
         self._guard = None if self._traced else GroupGuard(self._pid)
         self._outcome: Exit | None = None
+        self._has_untraced_subprocess = False
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
         if (descriptor := _signalfd(-1, _SIGCHLD_SET, os.O_CLOEXEC)) < 0:
             raise OSError(ctypes.get_errno(), "signalfd failed")
@@ -173,14 +175,18 @@ class _Monitor:
                 while os.waitpid(-1, WAIT_FLAGS)[0] != self._pid:
                     pass
             raise
+        self._has_untraced_subprocess |= not self._traced and has_children()
         is_success = self._outcome.code == 0
         unfinished_output = self._finish_writers() if is_success and self._launch.output_names else ""
-        if self._traced and is_success:
+        if self._traced and self._launch.context and is_success:
             for name in self._launch.output_names:
                 self._traced.recorder.record_output(os.path.abspath(name))
         report = self._traced.take_report(ends_job=True) if self._traced else None
         return self._outcome._replace(
-            unfinished_output=unfinished_output, report=report, was_signalled=SignalFlag.is_set()
+            unfinished_output=unfinished_output,
+            report=report,
+            was_signalled=SignalFlag.is_set(),
+            has_untraced_subprocess=self._has_untraced_subprocess,
         )
 
     def _handle_events(self, duration_s: float) -> None:
@@ -206,7 +212,13 @@ class _Monitor:
     def _handle_statuses(self) -> bool:
         """Return whether further ones may be waiting. Raises `ChildProcessError` if no process is left."""
         for _ in range(MAX_STATUS_BATCH):
-            pid, status, usage = os.wait4(-1, os.WNOHANG | WAIT_FLAGS)
+            pid = -1
+            if not self._traced:  # Only a process that has not been reaped still has its statistics.
+                if not (exited := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT | WAIT_FLAGS)):
+                    return False
+                pid = exited.si_pid
+                self._has_untraced_subprocess |= pid != self._pid or has_reaped_children(pid)
+            pid, status, usage = os.wait4(pid, os.WNOHANG | WAIT_FLAGS)
             if not pid:
                 return False
             if self._traced:

@@ -10,7 +10,7 @@ from typing import NoReturn
 from skyledger.software.context import Context
 from skyledger.software.evaluation import JOB_DIRECTORY_PREFIX
 from skyledger.software.recorder import Recorder
-from skyledger.software.tracer import WAIT_FLAGS, Tracer, install_filter
+from skyledger.software.tracer import WAIT_FLAGS, SignalTracer, Tracer, install_filter
 from skyledger.system.procfs import read_proc_file
 from skyledger.worker.processes.forks import fork_process
 from skyledger.worker.processes.launches import Report
@@ -20,22 +20,31 @@ _DETACH_SIGNAL = signal.SIGUSR2
 
 
 class TracedProgram:
-    """`parent_directory` is the worker's TMPDIR. Raises `OSError` if the kernel refuses the tracer."""
+    """`parent_directory` is the worker's TMPDIR. Without `context`, only signals are traced.
+
+    Raises `OSError` if the kernel refuses the tracer.
+    """
 
     def __init__(
-        self, run: Callable[[], object], context: Context, parent_directory: str, *, uses_filter: bool = True
+        self,
+        run: Callable[[], object],
+        context: Context | None,
+        parent_directory: str,
+        *,
+        uses_filter: bool = True,
     ) -> None:
         def run_when_attached() -> None:
             os.close(writer)
             if os.read(reader, 1):
                 os.close(reader)
                 if uses_filter:
-                    install_filter()
+                    install_filter(self.tracer.operations)
                 run()
 
         directories = {parent_directory, os.path.realpath(parent_directory)}
-        self.recorder = Recorder(context, [os.path.join(path, JOB_DIRECTORY_PREFIX) for path in directories])
-        self.tracer = Tracer(self.recorder, uses_filter=uses_filter)
+        prefixes = [os.path.join(path, JOB_DIRECTORY_PREFIX) for path in directories]
+        self.recorder = Recorder(context or Context({}, {}), prefixes)
+        self.tracer = (Tracer if context else SignalTracer)(self.recorder, uses_filter=uses_filter)
         reader, writer = os.pipe()
         self.pid = fork_process(run_when_attached)
         os.close(reader)

@@ -63,11 +63,13 @@ class Workspace:
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)  # Before the current job.
         self.has_sigterm = False
         self.has_subprocess = False  # Whether a job has had one since the last reply.
+        self.has_import_subprocess = False
         self.is_reusable = True
 
     def start_calls(self) -> None:
         """Each job needs the files and processes of the import, so these limit the child to one job."""
         os.chdir(self._directory)
+        self.has_import_subprocess = self._detect_subprocess()
         self.is_reusable = not os.listdir() and not has_children()
         self._import_threads = set(threading.enumerate())
         self._umask = _read_umask()
@@ -77,8 +79,12 @@ class Workspace:
         """Call this in a job's new process. An earlier one may have used and emptied the directory."""
         adopt_orphans()
         self._import_threads = set(threading.enumerate())
-        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        self.reset_child_usage()
         self._reset_times()
+
+    def reset_child_usage(self) -> None:
+        """The children that this process has reaped so far belong to no later job."""
+        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
 
     def _reset_times(self) -> None:
         """Creating or removing an entry changes the modification time, even within one clock tick."""
@@ -108,9 +114,14 @@ class Workspace:
     def record_sigterm(self, *_: object) -> None:
         self.has_sigterm = True
 
+    def _detect_subprocess(self) -> bool:
+        """The kernel counts no child of a process that ignores SIGCHLD, so such a one may have had any."""
+        has_reaped = resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
+        return has_reaped or has_children() or signal.getsignal(signal.SIGCHLD) is signal.SIG_IGN
+
     def check_faults(self) -> None:
         """Raise `InfrastructureError` if the job may have ignored a failed write, or a terminated process."""
-        if has_children() or resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage:
+        if self._detect_subprocess():
             self.has_subprocess = True
             if SignalFlag.is_set():
                 self.is_reusable = False
@@ -124,7 +135,7 @@ class Workspace:
         Libraries such as `multiprocessing` remember their directories and processes, and fail without them.
         """
         os.umask(self._umask)
-        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        self.reset_child_usage()
         if self._has_busy_threads():
             self.is_reusable = False
         elif not self.is_untouched():
