@@ -171,6 +171,14 @@ def test_multiprocessing_works_in_every_job_under_a_long_tmpdir(install_function
 
 
 @pytest.mark.slow
+def test_worker_needs_no_memfd_create_of_python(install_function, monkeypatch):
+    """conda-forge builds Python without it."""
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    run_jobs(site := install_function("pass", shares_module_state=True), 1, PATCH_BLOCK)
+    assert len(site.list_done_jobs(PATCH_BLOCK)) == 1
+
+
+@pytest.mark.slow
 def test_job_keeps_the_files_of_its_import(install_function):
     header = "FILE = tempfile.NamedTemporaryFile()"
     assert_jobs_succeed(install_function("assert os.path.exists(FILE.name)", header=header), 5)

@@ -14,7 +14,9 @@ from skyledger.system.errors import InputError
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
+_libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
+_MFD_CLOEXEC = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 # By default glibc returns each large buffer to the kernel, and the next one pays a page fault per 4 KiB.
 _MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M_ARENA_MAX: 1}
@@ -39,7 +41,7 @@ def tune_process() -> None:
     gc.set_threshold(_GC_THRESHOLD)
     if platform.libc_ver()[0] == "glibc":
         for option, limit in _MALLOC_OPTIONS.items():
-            ctypes.CDLL(None).mallopt(option, limit)
+            _libc.mallopt(option, limit)
 
 
 def raise_descriptor_limit() -> None:
@@ -50,7 +52,15 @@ def raise_descriptor_limit() -> None:
 
 def exit_with_parent() -> None:
     """Have the kernel kill this process when its parent exits, even while this process is stopped."""
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def create_memory_file(name: str) -> int:
+    """Like `os.memfd_create`, which conda-forge's Python lacks. Raises `OSError`."""
+    descriptor: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 def count_cores() -> int:

@@ -9,6 +9,7 @@ import numpy as np
 
 from skyledger.pipeline.columns import PackedColumn, Spool
 from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.system.process import create_memory_file
 from skyledger.worker.fetching import ColumnFetcher
 
 SPOOL_PREFIX = "skyledger-inputs-"
@@ -30,7 +31,7 @@ class SpoolWriter:
         self._value_indexes[self._images] = np.arange(len(self._images))
         self._is_present = np.zeros(len(self._images), np.bool_)  # By value index.
         with (
-            open(os.memfd_create(SPOOL_PREFIX), "r+b")
+            open(create_memory_file(SPOOL_PREFIX), "r+b")
             if is_in_memory
             else tempfile.TemporaryFile(prefix=SPOOL_PREFIX)
         ) as file:

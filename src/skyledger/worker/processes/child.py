@@ -24,6 +24,7 @@ from skyledger.protocol.resources import MIB_PER_GB, Resources
 from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE
 from skyledger.software.context import Context
 from skyledger.software.observations import Observation
+from skyledger.system.process import create_memory_file
 from skyledger.system.procfs import list_descendants, read_thread_states
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
 from skyledger.worker.observers import get_observer, get_signal_check, get_tracing_context
@@ -58,7 +59,7 @@ class _StageServer:
     def __init__(self, requests: socket.socket, key: object) -> None:
         self.requests = requests
         self.key = key  # Stages with equal keys share the server.
-        self.observation_descriptor = os.memfd_create("observation")
+        self.observation_descriptor = create_memory_file("observation")
         weakref.finalize(self, os.close, self.observation_descriptor)  # A child may outlive `requests`.
 
     @cached_property
@@ -323,7 +324,7 @@ class _ServerProcess:
 @contextlib.contextmanager
 def _open_pickle(value: object) -> Iterator[BinaryIO]:
     """Unlike a socket's message, the file has no size limit."""
-    with open(os.memfd_create("message"), "w+b") as file:
+    with open(create_memory_file("message"), "w+b") as file:
         pickle.dump(value, file)
         file.seek(0)
         yield file
