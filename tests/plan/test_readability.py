@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from skyledger.client.succession import _pair_blocks
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks
@@ -106,3 +107,14 @@ def test_list_applies_to_every_exposure(tmp_path):
 def test_unreadable_exposure_is_rejected_with_its_cause(tmp_path, location, keys, message):
     with pytest.raises(InputError, match=message):
         build_table_plan(tmp_path, format_strip([location]), keys)
+
+
+def test_successor_pairs_the_image_blocks_that_gained_a_site(tmp_path):
+    source, plan = (
+        build_table_plan(tmp_path, format_strip([sites, "northmoor"] * 3), COLUMN_KEY + "sky.shard_order = 4")
+        for sites in ("lyra", "lyra westhaven")
+    )
+    pairs = dict(_pair_blocks(plan, source))
+    for block in plan.graph.image_blocks:
+        assert plan.graph.can_run(block, "lyra") == source.graph.can_run(pairs[block], "lyra")
+        assert plan.graph.image_shards[block] == source.graph.image_shards[pairs[block]]

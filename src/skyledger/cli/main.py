@@ -34,6 +34,7 @@ COMMANDS = {
     "campaign prune": "campaigns:prune_campaign",
     "campaign approve": "control:approve_stage",
     "campaign prioritize": "control:prioritize_cone",
+    "campaign set-readable": "readability:set_readable",
     "campaign usage": "usage:show_usage",
     "campaign raise-limit": "control:raise_exclusion_limit",
     "jobs failed": "jobs:show_failures",

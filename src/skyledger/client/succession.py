@@ -163,27 +163,24 @@ def _pair_blocks(plan: Plan, source: Plan) -> Iterator[tuple[int, int]]:
 
 def _pair_image_blocks(graph: BlockGraph, source: BlockGraph, shards: list[int]) -> list[int]:
     """Return each image block's index among those of `source`, given each shard's number there."""
-
-    def get_sites(item: BlockGraph, block: int) -> tuple[str, ...]:
-        return item.site_sets[item.get_site_set_index(block)] if graph.site_sets and source.site_sets else ()
-
     common_shards = frozenset(shard for shard in shards if shard >= 0)
     # Of two blocks with one key, the later wins. One that also fed a removed shard has only removed images.
-    source_offsets = {
-        (common_shards.intersection(source.image_shards[block]), get_sites(source, block)): source.get_offset(
-            block
-        )
-        for block in sorted(
-            source.image_blocks, key=lambda item: common_shards.issuperset(source.image_shards[item])
-        )
-    }
-    offsets = []
-    for block in graph.image_blocks:
+    source_offsets: defaultdict[frozenset[int], dict[tuple[str, ...], int]] = defaultdict(dict)
+    for block in sorted(
+        source.image_blocks, key=lambda item: common_shards.issuperset(source.image_shards[item])
+    ):
+        readers = common_shards.intersection(source.image_shards[block])
+        source_offsets[readers][source.get_planned_sites(block)] = source.get_offset(block)
+
+    def find_offset(block: int) -> int:
+        """Images may have gained or lost a copy, so the most similar sites decide."""
         readers = common_shards.intersection(shards[shard] for shard in graph.image_shards[block])
-        offsets.append(
-            source_offsets.get((readers, get_sites(graph, block)), NOT_FOUND) if readers else NOT_FOUND
-        )
-    return offsets
+        if not readers or not (offsets := source_offsets.get(readers)):
+            return NOT_FOUND
+        sites = set(graph.get_planned_sites(block))
+        return offsets[min(offsets, key=lambda other: len(sites.symmetric_difference(other)))]
+
+    return list(map(find_offset, graph.image_blocks))
 
 
 def _find_origin(origins: Sequence[Origin], key: str, version: str) -> Origin:

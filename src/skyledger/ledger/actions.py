@@ -56,6 +56,10 @@ def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | Non
             return find_invalid_jobs(campaign.graph, job_sets)
         case control.RaiseExclusionLimit(fraction) if not campaign.max_excluded_fraction <= fraction <= 1:
             return f"max_excluded_fraction = {fraction:g}; expected {campaign.max_excluded_fraction:g} to 1"
+        case control.SetReadable(sites=()):
+            return "sites is empty; exclude the jobs whose raw images no site can read"
+        case control.SetReadable(planned_sites) if planned_sites not in (campaign.graph.site_sets or [()]):
+            return f"the plan has no raw images at exactly the sites {list(planned_sites)}"
         case control.UpdatePipeline(pipeline):
             return _find_pipeline_conflict(campaign, pipeline)
     return None

@@ -96,6 +96,7 @@ class Campaign:
         self._block_sequences: dict[int, int] = {}  # In ascending order of sequence.
         self._history_sequences: list[int] = []
         self._action_sequences: list[int] = []
+        self._readable_sites: dict[tuple[str, ...], tuple[str, ...]] = {}  # By the planned sites.
         self._unreadable_blocks: dict[str, BitMap] = {}
         self._excluded_blocks = BitMap()  # The blocks whose jobs are all in `exclusions`.
 
@@ -174,9 +175,9 @@ class Campaign:
     def find_unrunnable_blocks(self, site: str) -> BitMap:
         """Return the blocks with a job whose raw image `site` cannot read. An excluded job reads none."""
         if site not in self._unreadable_blocks:
-            blocks = range(self.graph.block_count) if self.graph.site_sets else ()
+            blocks = range(self.graph.block_count) if self.graph.site_sets or self._readable_sites else ()
             self._unreadable_blocks[site] = BitMap(
-                [item for item in blocks if not self.graph.can_run(item, site)]
+                [item for item in blocks if not self.graph.can_run(item, site, self._readable_sites)]
             )
         return self._unreadable_blocks[site] - self._excluded_blocks
 
@@ -259,6 +260,9 @@ class Campaign:
                 self.unapproved_stages = [name for name in self.unapproved_stages if name != stage_name]
             case control.Prioritize(_, shards):
                 self.priority_shards = BitMap.deserialize(shards)
+            case control.SetReadable(planned_sites, sites):
+                self._readable_sites[planned_sites] = sites
+                self._unreadable_blocks.clear()
             case control.UpdatePipeline(pipeline):
                 self.pipeline, self.pipeline_digest = pipeline, hash_pipeline(self.spec.plan, pipeline)
                 self.pipeline_digests.add(self.pipeline_digest)

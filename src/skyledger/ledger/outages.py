@@ -20,8 +20,17 @@ def list_available_sites(sites: Sites) -> list[str]:
 
 
 def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[Problem]:
-    """Yield a problem for each unavailable site that owns jobs which no available site can take."""
+    """Yield a problem for each site that owns jobs which neither it nor any available site can run."""
     available = list_available_sites(sites)
+    for site in available:
+        if blocks := campaign.unaccepted_blocks[site].intersection(
+            *map(campaign.find_unrunnable_blocks, available)
+        ):
+            yield Problem(
+                ProblemKind.UNRUNNABLE_JOBS,
+                f"no site in service can read the raw images of {len(blocks):,} block(s) of {site}",
+                "return one that can to service; `skyledger campaign set-readable` lists and changes them",
+            )
     for site in sites:
         if site not in available and (blocks := split_unaccepted_blocks(campaign, site, available)[1]):
             subject = f"{campaign.count_jobs(blocks):,} job(s) wait for {site}: no site in service"
@@ -34,7 +43,10 @@ def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[Probl
             job_count = campaign.count_jobs(unreadable) - sum(map(campaign.count_exclusions, unreadable))
             remedy = f"return {site} to service"
             if job_count:
-                remedy += f", or run `skyledger jobs exclude` on the {job_count:,} image job(s) that need it"
+                remedy += (
+                    ", name another copy with `skyledger campaign set-readable`, "
+                    f"or run `skyledger jobs exclude` on the {job_count:,} image job(s) that need it"
+                )
             yield Problem(ProblemKind.UNRUNNABLE_JOBS, f"{subject} can read their raw images", remedy)
 
 

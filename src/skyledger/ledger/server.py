@@ -12,7 +12,7 @@ from skyledger.ledger.actions import MAX_TEXT_LENGTH
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.ledger.upgrade import ClusterUpgrader
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
-from skyledger.protocol.control import CommitAction, RebuildSite, SiteAction
+from skyledger.protocol.control import CommitAction, RebuildSite, SetReadable, SiteAction
 from skyledger.protocol.ledger import (
     CHECK_SITE_CHANGE,
     COMMIT_SITE_CHANGE,
@@ -80,6 +80,8 @@ class LedgerServer:
                     raise RpcError(ErrorCode.FORBIDDEN, f"site {caller.site} cannot act as {record.site}")
                 if isinstance(record.action, SiteAction):
                     self._check_sites([record.action.site])
+                if isinstance(record.action, SetReadable):
+                    self._check_sites(list(record.action.sites))
         return await self._append_proposal(proposal)
 
     async def _append_proposal(self, proposal: Proposal) -> Decision:

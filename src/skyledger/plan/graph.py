@@ -1,7 +1,7 @@
 """The block graph: all that the ledger and the schedulers know about a plan."""
 
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import Annotated
 
@@ -206,11 +206,16 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
             return (self.exposure_shards[offset],)
         return (offset,) if dimension.has_patch else ()
 
-    def can_run(self, block: int, site: str) -> bool:
-        """False if `block` is a detector block whose raw images `site` cannot read."""
-        if not self.site_sets or self.get_dimension(block) is not Dimension.DETECTOR:
+    def can_run(self, block: int, site: str, changes: Mapping[tuple[str, ...], tuple[str, ...]] = {}) -> bool:
+        """False for a detector block whose raw images `site` cannot read. `changes` replace planned sites."""
+        if not (self.site_sets or changes) or self.get_dimension(block) is not Dimension.DETECTOR:
             return True
-        return site in self.site_sets[self.get_site_set_index(block)]
+        planned_sites = self.get_planned_sites(block)
+        return site in changes.get(planned_sites, planned_sites)
+
+    def get_planned_sites(self, detector_block: int) -> tuple[str, ...]:
+        """Return the sites from `exposures.readable_at`, or none if the plan restricts no image."""
+        return self.site_sets[self.get_site_set_index(detector_block)] if self.site_sets else ()
 
     def get_site_set_index(self, detector_block: int) -> int:
         return self.site_set_indexes[self.get_offset(detector_block)] if self.site_sets else 0

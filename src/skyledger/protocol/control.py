@@ -61,6 +61,13 @@ class Prioritize(Message, frozen=True, tag="prioritize"):
     shards: bytes  # A serialized `BitMap`. Empty without a `cone`.
 
 
+class SetReadable(Message, frozen=True, tag="set_readable"):
+    """The raw images that the plan has at exactly `planned_sites` are now readable at `sites`."""
+
+    planned_sites: tuple[str, ...]  # Empty if the plan restricts no image.
+    sites: tuple[str, ...]
+
+
 class UpdatePipeline(Message, frozen=True, tag="update_pipeline"):
     pipeline: PipelineSpec
 
@@ -141,6 +148,7 @@ Action = (
     | RaiseExclusionLimit
     | ApproveStage
     | Prioritize
+    | SetReadable
     | UpdatePipeline
     | SiteAction
     | LocalAction

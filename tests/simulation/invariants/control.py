@@ -2,7 +2,7 @@
 
 from pyroaring import BitMap
 
-from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune, RetireSite, SiteChange
+from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune, RetireSite, SetReadable, SiteChange
 from skyledger.protocol.ledger import (
     ChangeSite,
     Checkpoint,
@@ -30,10 +30,15 @@ class ControlChecker:
         facts = self._ledger.facts[command.campaign]
         graph, actions = facts.spec.graph, [record.action for record in facts.actions]
         exclusions = [item for action in actions if isinstance(action, ExcludeJobs) for item in action.jobs]
+        # A move may have been proposed before the latest change.
+        changes = [
+            {},
+            *({item.planned_sites: item.sites} for item in actions if isinstance(item, SetReadable)),
+        ]
         for move in command.moves:
             excluded = [BitMap.deserialize(item.jobs) for item in exclusions if item.block == move.block]
             is_excluded = len(BitMap().union(*excluded)) == graph.job_counts[move.block]
-            can_run = is_excluded or graph.can_run(move.block, move.owner)
+            can_run = is_excluded or any(graph.can_run(move.block, move.owner, each) for each in changes)
             check_rule("readable_at", can_run, "%s cannot run", move)
             is_barred = move.owner in (*self.modes.drained, *self.modes.fenced)
             is_allowed = move.owner == command.previous_owner or not is_barred

@@ -59,10 +59,11 @@ class Balancer:
                     )
                     owners.update(dict.fromkeys(taken, site))
                     remaining = remaining - taken
+        unrunnable = {site: self._ledger.find_unrunnable_blocks(site) for site in recipients}
         for block in blocks if self._ledger.repeating_stages else ():
             for second in list_second_blocks(self._ledger, block):  # Its owner can then adopt the packs.
                 site = owners.get(second, self._ledger.records[second].owner)
-                if site in recipients and self._graph.can_run(block, site):
+                if site in recipients and block not in unrunnable[site]:
                     owners[block] = site
         return [self._campaign.describe_move(block, owners[block]) for block in blocks]
 

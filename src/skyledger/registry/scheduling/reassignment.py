@@ -119,14 +119,15 @@ class ReassignmentMachine:
         self._oversized_since = {demand: self._oversized_since.get(demand, now) for demand, _ in oversized}
 
     def _find_withheld_blocks(self, scheduler: Scheduler, report: SiteReport, now: float) -> set[int]:
-        """Return the blocks that this site must not start, because an operator has fenced or drained it."""
+        """Return the blocks that this site must not start: it is fenced or drained, or lacks their images."""
         campaign, modes = scheduler.campaign, self._registry.ledger.site_modes
         if self._site in modes.fenced:
             return set(campaign.ledger.list_unaccepted_blocks(self._site))
+        unreadable = _find_unreadable_blocks(scheduler, now)
         if self._site not in modes.drained:
-            return set()
+            return unreadable
         is_working = report.capacity.can_work and not (report.is_quiescent or campaign.ledger.is_paused)
-        return draining.find_surplus_blocks(
+        return unreadable | draining.find_surplus_blocks(
             campaign, _find_started_blocks(scheduler, now), is_working=is_working
         )
 
@@ -149,16 +150,20 @@ class ReassignmentMachine:
             return []
         if commands := self._propose_pending_moves(campaign):
             return commands
-        if moves := self._plan_oversized_moves(scheduler, reports, now, includes_started=True):
+        unreadable = _find_unreadable_blocks(scheduler, now)
+        started = {block for block in unreadable if scheduler.is_started(block, now)}
+        moves = self._plan_oversized_moves(scheduler, reports, now, includes_started=True)
+        if moves := moves or _plan_group_moves(campaign, reports, started):
             return [Reassign(campaign.name, MoveReason.STALL, site, moves)]
         self._pending_reason = MoveReason.REBALANCE
         moves = self._plan_oversized_moves(scheduler, reports, now, includes_started=False)
         if moves := moves or _plan_survey_moves(scheduler, reports, now):
             self._pending_reason = MoveReason.STALL
         elif site in modes.drained:
-            moves = self._plan_drain(scheduler, reports, withheld, now)
+            moves = self._plan_drain(scheduler, reports, withheld - started, now)
         else:
-            moves = self._plan_rebalance(scheduler, reports, now)
+            moves = _plan_group_moves(campaign, reports, unreadable - started)
+            moves = moves or self._plan_rebalance(scheduler, reports, now)
         blocks = withheld.union(move.block for move in moves)
         return [WithholdBlocks(blocks), PendingReassignment(campaign.name, moves)] if moves else []
 
@@ -232,18 +237,11 @@ class ReassignmentMachine:
                 for name, report in reports.items()
                 if name == site or (report.capacity.can_work and report.capacity.can_hold(demand))
             }
-            movable = find_movable_blocks(campaign.ledger, site, recipients)
-            moved = {block for block in blocks if block in movable and not scheduler.leases.is_leased(block)}
+            moved = {block for block in blocks if not scheduler.leases.is_leased(block)}
             if not includes_started:
                 moved = {block for block in moved if not scheduler.is_started(block, now)}
-            # A group follows its interior, whose images would otherwise all cross a link.
-            phases = {block: campaign.ledger.get_phase(block) for block in moved}
-            groups = [
-                phase.get_sole_group(block) for block, phase in phases.items() if block in phase.image_blocks
-            ]
-            moved.update(filter(movable.__contains__, itertools.chain.from_iterable(groups)))
-            if moved:
-                return Balancer(campaign, recipients).divide_blocks(site, sorted(moved))
+            if moves := _plan_group_moves(campaign, recipients, moved):
+                return moves
         return []
 
     def _compute_stall_timeout(self, campaign: SiteCampaign, may_recover: bool) -> float:
@@ -320,6 +318,36 @@ class ReassignmentMachine:
         ]
         reason = MoveReason.DRAIN if self._site in modes.drained else self._pending_reason
         return [Reassign(campaign.name, reason, self._site, moves)] if moves else []
+
+
+def _plan_group_moves(campaign: SiteCampaign, reports: Reports, blocks: set[int]) -> list[Move]:
+    """Give away those `blocks` that can move. A group follows its interior, or all images cross a link."""
+    if not blocks:
+        return []
+    balancer, site = Balancer(campaign, reports), campaign.site
+    movable = find_movable_blocks(campaign.ledger, site, balancer.list_recipients(site))
+    phases = {block: campaign.ledger.get_phase(block) for block in blocks if block in movable}
+    groups = [phase.get_sole_group(block) for block, phase in phases.items() if block in phase.image_blocks]
+    moved = {*phases, *filter(movable.__contains__, itertools.chain.from_iterable(groups))}
+    return balancer.divide_blocks(site, sorted(moved)) if moved else []
+
+
+def _find_unreadable_blocks(scheduler: Scheduler, now: float) -> set[int]:
+    """Return the blocks to give up after a `SetReadable`.
+
+    A move revokes done jobs, so a started block stays until one of its jobs fails. Reuse reads no image.
+    """
+    campaign, ledger = scheduler.campaign, scheduler.campaign.ledger
+
+    def must_leave(block: int) -> bool:
+        if not scheduler.is_started(block, now):
+            return not campaign.awaits_reuse(block)
+        if not ((progress := campaign.progress.get(block)) and progress.failure_levels):
+            return False
+        return bool(campaign.remove_excluded_jobs(block, progress.failure_levels[0] - progress.done))
+
+    blocks = ledger.unaccepted_blocks[campaign.site] & ledger.find_unrunnable_blocks(campaign.site)
+    return set(filter(must_leave, blocks))
 
 
 def _estimate_redo_seconds(campaign: SiteCampaign, reports: Reports) -> float:
