@@ -6,9 +6,12 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.cli.jobs_output import format_failures
+from skyledger.client.triage import summarize_failures
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.protocol.control import ApproveStage, ExcludeJobs, JobSet
 from skyledger.protocol.ledger import CreateCampaign, Receipt
+from skyledger.registry.failure_queries import describe_failed_jobs, list_failure_groups
 from skyledger.registry.leader.receiving import Receiver
 from tests.ledger.fixtures import LYRA, NORTHMOOR, LedgerHarness, build_seal, build_spec
 from tests.plan.stage_plans import SEVEN_STAGES, SMALL_SURVEY, build_stage_plan
@@ -108,6 +111,19 @@ def test_survey_job_is_neither_copied_nor_excluded():
     assert not site.detect_stragglers()
     refusal = site.ledger.commit_action(ExcludeJobs([JobSet(FIT, lease.jobs)]), reason="slow")
     assert refusal == "the job of the survey stage fit cannot be excluded"
+
+
+@pytest.mark.parametrize(("stage", "is_excludable"), [("summarize", True), ("fit", False)])
+def test_remedy_of_a_failed_job_names_an_exclusion_unless_it_is_refused(stage, is_excludable):
+    site = build_site()
+    accept_stages(site, "calibrate", *(["summarize"] if stage == "fit" else []))
+    for attempt in range(site.campaign.policy.max_attempts):
+        site.fail_jobs(BLOCKS[stage][0], [0], attempt + 1)
+    (problem,) = describe_failed_jobs(site.campaign)[1]
+    causes = summarize_failures([(NORTHMOOR, group) for group in list_failure_groups(site.campaign, {})])
+    *_, next_step = format_failures({"exhausted_job_count": 1, "retrying_job_count": 0, "causes": causes})
+    for remedy in (problem.remedy, next_step):
+        assert "jobs retry" in remedy and ("jobs exclude" in remedy) == is_excludable
 
 
 def test_stages_of_a_shard_follow_each_other():

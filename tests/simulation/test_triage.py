@@ -38,6 +38,14 @@ async def test_failed_jobs_are_explained_then_retried_and_excluded(cluster: Simu
     client = await JobsClient.connect(cluster.operators[LYRA], None)
     (cause,) = triage.summarize_failures(await client.list_failures())
     assert (cause.cause, cause.exhausted_job_count) == ("RuntimeError: cannot read <path>", 2)
+    for job, path in ((first, "/raw/0.fits"), (second, "/raw/1.fits")):
+        groups = await client.list_failures()
+        (selected,) = triage.summarize_failures(
+            await triage.select_failures(client, groups, {job.block: BitMap([job.job])})
+        )
+        assert (selected.id, selected.exhausted_job_count, len(selected.examples)) == (cause.id, 1, 1)
+        assert selected.message == f"RuntimeError: cannot read {path}"
+    assert await triage.select_failures(client, await client.list_failures(), {}) == []
     answer = await triage.read_logs(client, {first.block: BitMap([first.job])}, limit=1)
     (attempt,) = answer["attempts"]
     assert attempt.attempt == cluster.settings.policy.max_attempts and "Traceback" in attempt.message

@@ -58,6 +58,11 @@ Answer = dict[str, Any]
 
 
 def show_failures(
+    exposures: Exposures = None,
+    detectors: Detectors = None,
+    bands: Bands = None,
+    patches: Patches = None,
+    stages: Stages = None,
     causes: Causes = None,
     cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
     site: SiteOption = None,
@@ -65,9 +70,14 @@ def show_failures(
     as_json: JsonOption = False,
 ) -> None:
     """Group the jobs that have failed and have no outcome yet by cause."""
+    job_filter = _build_filter(exposures, detectors, bands, patches, None, stages)
 
     async def build_answer(client: JobsClient) -> Answer:
-        summaries = triage.summarize_failures(await client.list_failures(causes or ()))
+        groups = await client.list_failures(causes or ())
+        if job_filter:
+            jobs = await _apply_filter(client, job_filter, triage.collect_failed_jobs(groups))
+            groups = await triage.select_failures(client, groups, jobs)
+        summaries = triage.summarize_failures(groups)
         return {
             "exhausted_job_count": sum(item.exhausted_job_count for item in summaries),
             "retrying_job_count": sum(item.retrying_job_count for item in summaries),
@@ -94,8 +104,7 @@ def show_logs(
     job_filter = _build_filter(exposures, detectors, bands, patches, None, stages)
 
     async def build_answer(client: JobsClient) -> Answer:
-        groups = await client.list_failures(causes or ())
-        failed = merge_job_sets(item for _, group in groups for item in (*group.exhausted, *group.retrying))
+        failed = triage.collect_failed_jobs(await client.list_failures(causes or ()))
         return await triage.read_logs(client, await _apply_filter(client, job_filter, failed), limit)
 
     _run_command(build_answer, jobs_output.format_logs, cluster_path, site, campaign, as_json)
@@ -280,7 +289,7 @@ async def _check_excluded_stages(client: JobsClient, jobs: Jobs, *, is_explicit:
                 "`skyledger pipeline update`, or select other jobs with --stage"
             )
     if len(stages) > 1 and not is_explicit:
-        names = " and ".join(stage.name for stage in stages)
+        names = ", ".join(stage.name for stage in stages[:-1]) + f" and {stages[-1].name}"
         raise InputError(f"the selection has jobs of {names}; pass --stage for each stage to exclude from")
 
 

@@ -10,6 +10,11 @@ from skyledger.client.listing import ListedStage
 from skyledger.specs.stages import SHORTHAND_STAGES
 
 MAX_LISTED_WORKERS = 6
+_REMEDIES = (
+    "`skyledger jobs retry --cause ID` after a repair",
+    "`skyledger pipeline update` after a bug fix",
+    "`skyledger jobs exclude --cause ID --reason TEXT` for unusable data",
+)
 
 
 def print_lines(lines: Iterable[str], silent_sites: Sequence[str]) -> None:
@@ -32,11 +37,9 @@ def format_failures(answer: Mapping[str, Any]) -> Iterator[str]:
         yield f"  versions  {', '.join(item.versions)}"
         yield from (f"  waiting   {reason}" for reason in item.wait_reasons)
         yield f"  traceback `skyledger jobs logs --cause {item.id}`"
-    if answer["exhausted_job_count"]:
-        yield (
-            "\nnext step: run `skyledger jobs retry --cause ID` after a repair, `skyledger pipeline update` "
-            "after a bug fix, or `skyledger jobs exclude --cause ID --reason TEXT` for unusable data"
-        )
+    if exhausted := [item for item in answer["causes"] if item.exhausted_job_count]:
+        *remedies, last_remedy = _REMEDIES if any(item.is_excludable for item in exhausted) else _REMEDIES[:2]
+        yield f"\nnext step: run {', '.join(remedies)}, or {last_remedy}"
 
 
 def format_logs(answer: Mapping[str, Any]) -> Iterator[str]:

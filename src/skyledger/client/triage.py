@@ -10,10 +10,12 @@ from pyroaring import BitMap
 
 from skyledger.client.jobs import Jobs, JobsClient, compute_cause_id, count_jobs, merge_job_sets
 from skyledger.net.rpc import RpcError
-from skyledger.protocol.jobs import FailureGroup
+from skyledger.protocol.control import JobSet
+from skyledger.protocol.jobs import FailureGroup, encode_job_sets
 from skyledger.protocol.work import Failure
 
 MAX_EXAMPLES = 5
+MAX_SAMPLED_REPORTS = 100
 
 
 class CauseSummary(msgspec.Struct):
@@ -27,6 +29,7 @@ class CauseSummary(msgspec.Struct):
     workers: list[str]  # The latest few of each site.
     versions: list[str]
     wait_reasons: list[str]  # Why the exhausted jobs have no outcome yet.
+    is_excludable: bool  # False if all are survey jobs.
 
 
 class AttemptLog(msgspec.Struct):
@@ -51,6 +54,45 @@ def summarize_failures(groups: Sequence[tuple[str, FailureGroup]]) -> list[Cause
     return sorted(map(_summarize_cause, by_cause.values()), key=lambda summary: -sum(summary.sites.values()))
 
 
+def collect_failed_jobs(groups: Sequence[tuple[str, FailureGroup]]) -> Jobs:
+    return merge_job_sets(item for _, group in groups for item in (*group.exhausted, *group.retrying))
+
+
+async def select_failures(
+    client: JobsClient, groups: Sequence[tuple[str, FailureGroup]], jobs: Jobs
+) -> list[tuple[str, FailureGroup]]:
+    """Return what `groups` state about `jobs`. Examples and messages come from those jobs' kept reports."""
+
+    def select_job_sets(job_sets: list[JobSet]) -> list[JobSet]:
+        common = {block: item & jobs.get(block, BitMap()) for block, item in merge_job_sets(job_sets).items()}
+        return encode_job_sets({block: item for block, item in common.items() if item})
+
+    selected_groups = []
+    for site, group in groups:
+        exhausted, retrying = select_job_sets(group.exhausted), select_job_sets(group.retrying)
+        if not (selected := merge_job_sets([*exhausted, *retrying])):
+            continue
+        failures = [failure for _, failure in (await client.list_reports(selected, MAX_SAMPLED_REPORTS))[0]]
+        labels = {
+            (failure.block, job): label
+            for failure in failures
+            for job, label in zip(BitMap.deserialize(failure.jobs), failure.job_labels, strict=False)
+            if job in selected[failure.block]
+        }
+        selected_group = msgspec.structs.replace(
+            group,
+            message=failures[0].message.partition("\n")[0] if failures else group.cause,
+            exhausted=exhausted,
+            retrying=retrying,
+            examples=[labels[key] for key in sorted(labels)],
+            workers=[failure.worker for failure in failures],
+            versions=[failure.pipeline_version for failure in failures],
+            wait_reasons=group.wait_reasons if exhausted else (),
+        )
+        selected_groups.append((site, selected_group))
+    return selected_groups
+
+
 async def read_logs(client: JobsClient, jobs: Jobs, limit: int) -> dict[str, Any]:
     failures, sites = await client.list_reports(jobs, limit)
     attempts = await asyncio.gather(*(_read_log(client, site, failure) for site, failure in failures))
@@ -72,6 +114,7 @@ def _summarize_cause(by_site: dict[str, FailureGroup]) -> CauseSummary:
         workers=sorted({worker for group in groups for worker in group.workers}),
         versions=sorted({version for group in groups for version in group.versions}),
         wait_reasons=sorted({reason for group in groups for reason in group.wait_reasons}),
+        is_excludable=any(group.is_excludable for group in groups),
     )
 
 

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 
 import pyarrow as pa
 
+from skyledger.formats.catalog import ADDED_COLUMNS
 from skyledger.formats.leaf_columns import convert_durations, use_portable_types
 from skyledger.formats.numeric_types import find_rounded_integer
 from skyledger.specs.pipeline import StageSpec
@@ -23,6 +24,12 @@ _TIME_TYPES = {
 
 def resolve_column_types(config: StageSpec, output: str = "catalog") -> dict[str, pa.DataType]:
     return {name: _resolve_type(alias) for name, alias in config.parse_table_columns(output).items()}
+
+
+def build_catalog_schema(config: StageSpec) -> pa.Schema:
+    """Return the columns that every leaf of the catalog has, as far as `config` determines them."""
+    types = resolve_column_types(config) or dict.fromkeys(("ra", "dec"), pa.float64())
+    return pa.schema(dict.fromkeys(ADDED_COLUMNS, pa.int64()) | types)
 
 
 def _resolve_type(alias: str) -> pa.DataType:

@@ -92,6 +92,7 @@ class InputTable:
     detector_names: Mapping[int, str] = field(default_factory=dict)  # By `detector`.
     patch: NDArray[np.int64] | None = None
     stage: str = "image"
+    empty_schemas: Mapping[str, pa.Schema] = field(default_factory=dict)  # By output name.
 
     @property
     def keys(self) -> tuple[NDArray[Any] | None, ...]:
@@ -136,8 +137,14 @@ class JobInput:
         return self._inputs.get_column(name).read_value(self._row)
 
     def read_table(self, name: str | None = None) -> pa.Table:
-        """Decode an output that was returned as a table. An empty catalog has no columns."""
-        return decode_table(contents) if (contents := self.read(name)) else pa.table({})
+        """Decode an output that was returned as a table.
+
+        A catalog without rows has the added and declared columns. Any other such table has none.
+        """
+        if contents := self.read(name):
+            return decode_table(contents)
+        schema = self._inputs.table.empty_schemas.get(name or self._inputs.output or "")
+        return pa.table({}) if schema is None else schema.empty_table()
 
     def copy_to_file(self, name: str, path: str | Path) -> None:
         """Write the output to `path`, without holding all of it in memory."""

@@ -48,6 +48,7 @@ class FailureGroup(Message, frozen=True):
     versions: list[str]
     traceback: str = ""  # The other lines of the latest failure.
     wait_reasons: tuple[str, ...] = ()  # Why the `exhausted` jobs have no outcome yet (R20).
+    is_excludable: bool = True  # False if all are survey jobs.
 
 
 class FailureReport(Message, frozen=True):

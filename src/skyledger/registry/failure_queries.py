@@ -1,6 +1,6 @@
 """Describes a site's failed jobs for operators. An excluded job no longer counts as failed."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -13,8 +13,10 @@ from skyledger.protocol.work import Failure
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.failures import MAX_EXAMPLES, OTHER_CAUSES, CauseGroup, ExhaustedState
 from skyledger.specs.policy import POLICY_REASON_PREFIX
+from skyledger.specs.stages import Dimension
 
 MAX_REPORTS_PER_REPLY = 100
+_SURVEY_JOB_REMEDY = "see `skyledger jobs failed`, then run `jobs retry` or `pipeline update`"
 
 Exclusions = dict[int, list[tuple[BitMap, str]]]  # By block: disjoint jobs, and the reason.
 JobsByBlock = Mapping[int, BitMap]
@@ -48,12 +50,19 @@ def describe_failed_jobs(
             labels = _list_examples(group, exhausted)
             examples = ", ".join(labels if len(labels) == job_count else [*labels, "..."])
             summary = f"{job_count} job(s) at {campaign.site} failed {campaign.policy.max_attempts} times"
-            lines.append((job_count, f"{summary} ({examples}): {_describe_cause(cause, group, exhausted)}"))
+            line = f"{summary} ({examples}): {_describe_cause(cause, group, exhausted)}"
+            remedy = FAILED_JOBS_REMEDY if is_excludable(campaign, exhausted) else _SURVEY_JOB_REMEDY
+            lines.append((job_count, line, remedy))
     problems = [
-        Problem(ProblemKind.FAILED_JOBS, line, FAILED_JOBS_REMEDY, is_blocking=True)
-        for _, line in sorted(lines, reverse=True)
+        Problem(ProblemKind.FAILED_JOBS, line, remedy, is_blocking=True)
+        for _, line, remedy in sorted(lines, reverse=True)
     ]
-    return sum(job_count for job_count, _ in lines), problems
+    return sum(job_count for job_count, _, _ in lines), problems
+
+
+def is_excludable(campaign: SiteCampaign, blocks: Iterable[int]) -> bool:
+    """Return whether `jobs exclude` accepts a job of `blocks`. It refuses survey jobs."""
+    return any(campaign.graph.get_stage(block).dimension is not Dimension.SURVEY for block in blocks)
 
 
 def list_policy_exclusions(campaign: SiteCampaign, proven: JobsByBlock) -> Exclusions:
@@ -94,6 +103,7 @@ def list_failure_groups(campaign: SiteCampaign, states: ExhaustedJobs) -> list[F
                         for state, waiting in states.items()
                         if _intersect_jobs(exhausted, waiting)
                     ),
+                    is_excludable=is_excludable(campaign, jobs),
                 )
             )
     return groups

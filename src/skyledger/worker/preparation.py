@@ -7,8 +7,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.digests import Digests, combine_input_digests, compute_input_digests
 from skyledger.formats.manifest import OutputLocations
+from skyledger.pipeline.catalog_types import build_catalog_schema
 from skyledger.pipeline.inputs import BatchInputs, InputTable, SourceInputs
 from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.planned_jobs import build_planned_batch
@@ -103,6 +105,7 @@ class LeasePreparer:
         new_indexes = is_read.cumsum(dtype=np.int32) - 1
         rows, offsets = np.flatnonzero(is_read), np.append(0, (stops - starts).cumsum())
         keys = inputs.keys.select_rows(rows).describe_keys(self._plan)
+        has_catalog = self._plan.graph.stages_by_name[stage].has_catalog
         table = InputTable(
             keys.get("exposure_id"),
             keys.get("detector"),
@@ -111,6 +114,7 @@ class LeasePreparer:
             self._plan.camera.names_by_number,
             keys.get("patch"),
             stage,
+            {CATALOG_OUTPUT: build_catalog_schema(lease.pipeline.catalog_stage)} if has_catalog else {},
         )
         blocks = inputs.block[rows].astype(np.int64)
         return _SourceGraph(table, blocks, inputs.job[rows], offsets, new_indexes.take(edges))

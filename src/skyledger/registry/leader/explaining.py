@@ -12,7 +12,7 @@ from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.jobs import JobGroup, JobState, MissingInput
 from skyledger.registry.block_states import BlockState
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failure_queries import find_failure_message
+from skyledger.registry.failure_queries import find_failure_message, is_excludable
 from skyledger.registry.failures import ExhaustedState
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.dispatch import Dispatcher
@@ -22,6 +22,7 @@ from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
 
 _EXHAUSTED_REMEDY = "needs `skyledger jobs retry`, `jobs exclude` or `pipeline update`"
+_SURVEY_JOB_REMEDY = "needs `skyledger jobs retry` or `pipeline update`"
 
 
 class _Part(NamedTuple):
@@ -104,11 +105,12 @@ class JobExplainer:
                 jobs = jobs - leased
         if progress and not is_excluded:
             exhausted = unexplained = jobs & progress.exhausted
+            remedy = _EXHAUSTED_REMEDY if is_excludable(campaign, [block]) else _SURVEY_JOB_REMEDY
             reasons = [
-                (_describe_exhaustion(state), subset)
+                (_describe_exhaustion(state, remedy), subset)
                 for state, subset in scheduler.attributor.classify_jobs(block)
             ]
-            for reason, subset in (*reasons, (_EXHAUSTED_REMEDY, exhausted)):
+            for reason, subset in (*reasons, (remedy, exhausted)):
                 if selected := unexplained & subset:
                     unexplained = unexplained - selected
                     message = find_failure_message(campaign, block, selected.min())
@@ -197,10 +199,10 @@ class JobExplainer:
         return "; ".join([transfer, *filter(None, map(self._describe_silence, sources))])
 
 
-def _describe_exhaustion(state: ExhaustedState) -> str:
+def _describe_exhaustion(state: ExhaustedState, remedy: str) -> str:
     if state in (ExhaustedState.PROVEN, ExhaustedState.CONFIRMING):
         return state
-    return f"{_EXHAUSTED_REMEDY}, because {state}"
+    return f"{remedy}, because {state}"
 
 
 def _find_excluded_jobs(campaign: SiteCampaign, block: int) -> BitMap:
