@@ -155,7 +155,7 @@ Each has a test.
 | `samefile` | A fact for two consecutive `stat` calls on directories, or on files of equal size. Inode numbers themselves change with every copy |
 | The size of a file that the job appends to | Opaque after a `stat` of its path. Python calls `fstat` and `lseek` for every append, so those cannot count without ending reuse for every shared log |
 | An unobserved stage's hidden files, and a site's further files | The worker refuses any file that is not submitted, declared or unchecked, except logs and tools' own. Submitting hidden files was rejected, because `.env` holds passwords |
-| A password file among the pipeline's own | `submit` omits a small owner-only file, and a job that reads it is refused until it is unchecked. Omitting it silently would also exempt a helper module with that mode. Under a umask of 077, modes show nothing |
+| A password file among the pipeline's own | `submit` first omitted a small owner-only file, and refused a job that read it. Under a umask of 077 that would have refused every helper module, so there the plain digest was released. Now `submit` keys such digests with the cluster's id, under any umask. Omitting them silently would let all workers run an old helper, and a slow hash still yields to a weak password. The price: a rehearsal has another id, and needs a `pipeline update` |
 | A helper that is edited while an open campaign is upgraded | Workers compute the earlier digest again. It needs no parser, because the stored version lists its imports |
 
 ## Two false alarms

@@ -214,21 +214,36 @@ def test_unobserved_job_needs_its_hidden_files_declared(directory, name):
 
 
 @requires_tracing
-@pytest.mark.parametrize(("name", "is_refused"), [("password", True), (".env", False)])
-def test_password_file_of_the_pipeline_has_no_plain_digest(tmp_path, monkeypatch, name, is_refused):
-    monkeypatch.setattr(submission, "read_umask", lambda: 0o022)
-    (path := (site := Site(tmp_path)).pipeline_directory / name).touch(0o600)
+@pytest.mark.parametrize("name", ["password", ".env"])
+@pytest.mark.parametrize("stage_keys", [{}, {"observe": False}])
+def test_password_file_of_the_pipeline_is_compared_without_its_plain_digest(tmp_path, name, stage_keys):
+    directory, key = (site := Site(tmp_path)).pipeline_directory, b"key"
+    (path := directory / name).touch(0o600)
     path.write_text("hunter2")
-    record, digest = site.run_job(f"cat {path}").record, hashlib.sha256(b"hunter2").hexdigest()
-    stage = StageSpec(("image",), command=("sh", "{pipeline}/stage.sh"))
-    spec = pin_pipeline(PipelineSpec("1", stage, stage), site.pipeline_directory)
-    assert digest not in Record.decode(spec.submitted_files).facts.values()
-    problem = OwnFiles(spec, site.pipeline_directory).find_contradiction(record)
-    assert (
-        "unchecked_inputs" in problem
-        if is_refused
-        else problem is None and digest not in record.facts.values()
-    )
+    (directory / "stage.sh").write_text(source := f"cat {path}")
+    stage = StageSpec(("image",), command=("sh", "{pipeline}/stage.sh"), **stage_keys)
+    spec = pin_pipeline(unpinned := PipelineSpec("1", stage, stage), directory, key)
+    site.concealed_digests = submission.decode_submission(spec).concealed_digests
+    attempt = site.run_job(source)
+    for record in (attempt.record, submission.decode_submission(spec)):
+        assert hashlib.sha256(b"hunter2").hexdigest() not in record.facts.values()
+    site.concealed_digests = frozenset()  # A worker's check for reuse has no `submitted_files`.
+    assert site.list_stale_names(attempt) == []
+    if name == "password":
+        path.chmod(0o644)  # As on a worker.
+        site.concealed_digests = attempt.record.concealed_digests
+        for password, is_same in (("hunter2", True), ("hunter3", False)):
+            path.write_text(password)
+            record = UNOBSERVED_RECORD if stage_keys else site.run_job(source).record
+            assert (OwnFiles(spec, directory).find_contradiction(record, key) is None) == is_same
+            assert is_same_pipeline(unpinned, directory, spec, key) == is_same
+            assert (site.list_stale_names(attempt) == []) == is_same
+
+
+def test_password_file_is_omitted_without_a_key(directory):
+    (directory / "flats/g.fits").chmod(0o600)
+    problem = OwnFiles(pin_pipeline(SPEC, directory), directory).find_contradiction(UNOBSERVED_RECORD)
+    assert "g.fits was not submitted, because only its owner" in problem
 
 
 @pytest.mark.parametrize("name", ["helper.py", "digest_package/gain.py", "flats/g.fits", "bin/stack"])

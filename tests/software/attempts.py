@@ -115,10 +115,13 @@ class Site:
         self.variables = {"PATH": f"{root}/bin:/usr/bin:/bin", "PYTHONPATH": f"{root}/lib", "ROOT": str(root)}
         self.unchecked = ()
         self.environment = None
+        self.concealed_digests = frozenset()
 
     def build_context(self):
         roots = build_roots(self.pipeline_directory, self.variables)
-        return Context(roots, dict(self.variables), b"key", self.unchecked, self.environment)
+        return Context(
+            roots, dict(self.variables), b"key", self.unchecked, self.environment, (), self.concealed_digests
+        )
 
     def list_stale_names(self, attempt):
         return sorted({fact.name for fact in find_stale_facts(attempt.record, self.build_context())})

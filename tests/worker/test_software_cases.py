@@ -1,9 +1,11 @@
 """The jobs of `tests/software/cases.py`, as the commands and functions of a real worker."""
 
+import hashlib
 import os
 import sys
 import textwrap
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 import uvloop
@@ -70,7 +72,7 @@ def run_case(tmp_path, monkeypatch):
             (directory / name).write_text(text)
         create_wal_database(tmp_path / "g.db")
         patch = StageSpec(("log",), command=("true",), inputs=("log",))
-        spec = pin_pipeline(PipelineSpec("1", stage, patch), directory)
+        spec = pin_pipeline(PipelineSpec("1", stage, patch), directory, VARIABLE_KEY)
         site = FakeSite(replace(build_one_shard_plan(), pipeline=spec), directory)
         variables = build_job_environment(os.environ, stage)
         context = build_stage_context(spec, "image", directory, variables, VARIABLE_KEY)
@@ -103,3 +105,15 @@ def test_irrelevant_change_keeps_reuse_and_the_release(run_case, identifier, kin
     site, stale_fact = run_case(IRRELEVANT_CHANGES[identifier], kind)
     assert (stale_fact, site.list_done_jobs(), list_problems(site)) == (None, [0, 1], [])
     assert list_conflicts(*list_records(site)) == []
+
+
+def test_owner_only_file_of_the_pipeline_is_recorded_without_its_plain_digest(run_case):
+    previous_umask = os.umask(0o077)
+    try:
+        (Path(os.environ["ROOT"]) / "pipeline/password").write_text("hunter2")
+        site, _ = run_case(("cat $ROOT/pipeline/password", {}, {}), "command")
+    finally:
+        os.umask(previous_umask)
+    (record,) = set(list_records(site))
+    assert site.list_done_jobs() == [0, 1]
+    assert record.list_files()["{pipeline}/password"] != hashlib.sha256(b"hunter2").hexdigest()

@@ -32,8 +32,8 @@ class Submission:
         self._path = campaign_path
         self._report_message = report_message
         self._config = load_campaign(campaign_path)
-        self._pipeline = pin_pipeline(resolve_pipeline(self._config.pipeline), campaign_path.parent)
-        for warning in describe_unobserved_stages(self._pipeline):
+        self._pipeline = resolve_pipeline(self._config.pipeline)
+        for warning in describe_unobserved_stages(pin_pipeline(self._pipeline, campaign_path.parent)):
             report_message(f"warning: {warning}")
 
     async def estimate_reuse(self, client: OperatorClient) -> ReuseEstimate:
@@ -70,7 +70,10 @@ class Submission:
     async def _prepare_request(
         self, client: OperatorClient, *, supersedes: bool, is_dry_run: bool
     ) -> tuple[Ancestry, Plan, SubmitRequest, bytes]:
-        config, pipeline = self._config, self._pipeline
+        config = self._config
+        pipeline = await asyncio.to_thread(
+            pin_pipeline, self._pipeline, self._path.parent, client.get_record_key()
+        )
         ancestry = await read_ancestry(client, config, supersedes=supersedes)
         plan = replace(await asyncio.to_thread(build_plan, config, ancestry.base_shards), pipeline=pipeline)
         ancestry = await add_source_software(client, ancestry, pipeline, is_dry_run=is_dry_run)
@@ -86,7 +89,7 @@ class Submission:
         sections = await list_changed_sections(client, config)
         outline = await client.get_outline(config.name)
         submitted = outline.pipelines[0]
-        if not is_same_pipeline(resolve_pipeline(config.pipeline), campaign_path.parent, submitted):
+        if not is_same_pipeline(self._pipeline, campaign_path.parent, submitted, client.get_record_key()):
             sections.append("pipeline")
         if sections:
             raise InputError(

@@ -48,11 +48,12 @@ def update_pipeline(
                 f"{campaign_path} differs from campaign {config.name} in [{'], ['.join(sections)}], and only "
                 "[pipeline] can change; pass --pipeline-only to update just that, or submit a new campaign"
             )
-        update, spec = pipeline, resolve_pipeline(config.pipeline)
+        spec, record_key = resolve_pipeline(config.pipeline), client.get_record_key()
+        update = pin_pipeline(spec, campaign_path.parent, record_key)
         for stored in (await client.get_outline(config.name)).pipelines:
             # An earlier release may have pinned this version under other digest rules.
             if stored.version == spec.version:
-                if not is_same_pipeline(spec, campaign_path.parent, stored):
+                if not is_same_pipeline(spec, campaign_path.parent, stored, record_key):
                     raise InputError(
                         f"pipeline.version = {spec.version!r} already names other code or settings"
                     )

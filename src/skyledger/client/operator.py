@@ -35,7 +35,7 @@ from skyledger.protocol.jobs import PAUSE_SITE
 from skyledger.protocol.operator import CampaignOutline, CampaignQuery, CampaignRecords, NodeStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import REQUIRED_SITE_COUNT, CampaignSpec
-from skyledger.protocol.software import NO_WAIVERS, Waivers
+from skyledger.protocol.software import NO_WAIVERS, Waivers, derive_record_key
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import get_time
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
@@ -165,6 +165,10 @@ class OperatorClient:
         """
         reply = await self.call_leader(operator.CONFIRM_LEDGER, None, call_timeout_s=LEADER_TIMEOUT_S)
         return reply.campaign
+
+    def get_record_key(self) -> bytes:
+        """Call `confirm_ledger` first."""
+        return derive_record_key(self._network.validator.hello.cluster_id)
 
     async def resolve_campaign(self, campaign: str | None) -> str:
         """Return `campaign`, or else the ledger's latest. A command uses that name in all its requests."""

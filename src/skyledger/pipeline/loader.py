@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 from skyledger.config.command import expand_placeholders, qualify_program
 from skyledger.pipeline.own_files import OwnFiles
 from skyledger.pipeline.packages import find_installed_packages
+from skyledger.pipeline.submission import decode_submission
 from skyledger.pipeline.versions import verify_code
 from skyledger.software.context import Context, build_roots
 from skyledger.software.digests import FileHasher
@@ -113,6 +114,7 @@ def build_stage_context(
         tuple(name for name in stage.unchecked_inputs if not name.startswith("row.")),
         stage.environment and _identify_environment(stage.environment, directory),
         stage.variables or (),
+        decode_submission(spec).concealed_digests,
     )
 
 

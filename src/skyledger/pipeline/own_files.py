@@ -17,6 +17,7 @@ from skyledger.pipeline.submission import (
     OVER_LIMIT,
     PRIVATE,
     WorkerFiles,
+    decode_submission,
     is_hidden,
 )
 from skyledger.software.digests import FileHasher
@@ -24,8 +25,10 @@ from skyledger.software.evaluation import decode_listing, encode_module_entries
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.records import (
     ABSENT,
+    CONCEALED_PREFIX,
     PIPELINE_LABEL,
     Record,
+    conceal_digest,
     format_name,
     is_own_name,
     normalize_own_name,
@@ -55,9 +58,8 @@ class OwnFiles:
         self._directory = directory
         self._packages = {path.name: path for path in find_installed_packages(spec, directory)}
         self._has_record = bool(spec.submitted_files)
-        facts = Record.decode(spec.submitted_files).facts if self._has_record else {}
         # An installed package sorts first, and is the copy that jobs import.
-        items = sorted(facts.items(), reverse=True)
+        items = sorted(decode_submission(spec).facts.items(), reverse=True)
         self._digests = {
             normalize_own_name(name): value for (aspect, name), value in items if aspect == "content"
         }
@@ -76,7 +78,7 @@ class OwnFiles:
         self._results: LRUCache[str, str | None] = LRUCache(MAX_CACHED_RESULT_COUNT)  # By a record's digest.
         self._verified_versions: dict[str, FileVersion] = {}
 
-    def find_contradiction(self, record: Record) -> str | None:
+    def find_contradiction(self, record: Record, record_key: bytes = b"") -> str | None:
         """Blocks. Return a message. An unobserved attempt may have read any file, so all must match."""
         if self._code_files and (path := self._code_files.find_changed_path()):
             return f"the pipeline's file {format_name(path)} was rewritten, removed or hard-linked"
@@ -84,7 +86,7 @@ class OwnFiles:
             return None
         with self._lock:
             if record.unobserved_cause is not None:
-                return self._format_problem(self._compare_all_files())
+                return self._format_problem(self._compare_all_files(record_key))
             if record.digest not in self._results:
                 self._results[record.digest] = self._format_problem(self._compare_facts(record))
             return self._results[record.digest]
@@ -152,7 +154,7 @@ class OwnFiles:
             if not (directory == PIPELINE_LABEL and entry in self._packages):
                 yield f"{directory}/{entry}", _MISSING
 
-    def _compare_all_files(self) -> Iterator[tuple[str, str]]:
+    def _compare_all_files(self, record_key: bytes) -> Iterator[tuple[str, str]]:
         for name, reason in self._omissions.items():
             if reason == OVER_LIMIT and self._locate_file(name):
                 limits = f"{MAX_ENTRY_COUNT:,} files, or {MAX_FILE_BYTES >> 20} MiB without observe = false"
@@ -175,7 +177,7 @@ class OwnFiles:
                     _MISSING if isinstance(error, FileNotFoundError) else f"is unreadable ({error.strerror})",
                 )
                 continue
-            if file.digest == digest:
+            if digest in (file.digest, conceal_digest(file.digest, record_key)):
                 self._verified_versions[name] = file.version
             else:
                 yield name, _describe_difference(file.digest, digest)
@@ -222,4 +224,6 @@ class OwnFiles:
 
 def _describe_difference(digest: str, submitted_digest: str) -> str:
     """The digests let an operator find the submitted copy with `sha256sum`."""
+    if submitted_digest.startswith(CONCEALED_PREFIX):  # `digest` may be that of a password.
+        return "has other contents, or was submitted to the cluster that this one rehearses"
     return f"has other contents (SHA-256 digest {digest[:12]}, submitted {submitted_digest[:12]})"

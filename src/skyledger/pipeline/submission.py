@@ -18,18 +18,24 @@ from skyledger.pipeline.packages import find_installed_packages
 from skyledger.software.context import Context, build_roots
 from skyledger.software.digests import FileHasher
 from skyledger.software.evaluation import BYTECODE_DIRECTORY, JOB_DIRECTORY_PREFIX, is_private_file
-from skyledger.software.records import PIPELINE_LABEL, Facts, Record, is_own_name, normalize_own_name
+from skyledger.software.records import (
+    PIPELINE_LABEL,
+    Facts,
+    Record,
+    conceal_digest,
+    is_own_name,
+    normalize_own_name,
+)
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.directories import RUNTIME_MARKER_NAME, get_cache_directory
 from skyledger.system.file_versions import FileVersion, read_file_version
-from skyledger.system.procfs import read_umask
 
 MAX_ENTRY_COUNT = 5_000  # The record is part of the plan, and of each worker's first poll reply.
 MAX_FILE_BYTES = 64 << 20
 MAX_TOTAL_BYTES = 1 << 30
 OMITTED_ASPECT = "omitted"
 OVER_LIMIT = "over the limit"
-PRIVATE = "private"  # A release would let its readers test guesses of a password against the digest.
+PRIVATE = "private"  # It may hold a password, and there was no key to conceal its digest.
 # A directory with one of these is a run's output, a registry's state or an environment.
 _MARKER_NAMES = (".skyledger-run", RUNTIME_MARKER_NAME, "pyvenv.cfg", "conda-meta")
 # Those of a node and of a release have common names, so the start of the file must match too.
@@ -44,11 +50,17 @@ _LOG_SUFFIXES = (".log", ".out", ".err")
 _NODE_LOG_START = re.compile(rb'\Z|\{"time": "[^"]+", "level": "\w+", "node": ')  # See `JsonFormatter`.
 
 
-def record_submitted_files(spec: PipelineSpec, directory: Path, code_paths: Collection[Path]) -> bytes:
+def record_submitted_files(
+    spec: PipelineSpec, directory: Path, code_paths: Collection[Path], key: bytes
+) -> bytes:
     """Blocks. Return `PipelineSpec.submitted_files`. `code_paths` are those that `code_digest` covers."""
     if all(stage.is_builtin for stage in spec.stages.values()):
         return b""
-    return Record(_SubmissionWalk(spec, directory, code_paths).collect_facts()).encode()
+    return Record(_SubmissionWalk(spec, directory, code_paths, key).collect_facts()).encode()
+
+
+def decode_submission(spec: PipelineSpec) -> Record:
+    return Record.decode(spec.submitted_files) if spec.submitted_files else Record({})
 
 
 def list_visible_files(path: Path, ancestors: tuple[Path, ...] = ()) -> Iterator[Path]:
@@ -146,12 +158,20 @@ class _DirectoryWalk(ABC):
 
 
 class _SubmissionWalk(_DirectoryWalk):
-    def __init__(self, spec: PipelineSpec, directory: Path, code_paths: Collection[Path]) -> None:
+    def __init__(self, spec: PipelineSpec, directory: Path, code_paths: Collection[Path], key: bytes) -> None:
         super().__init__(spec, directory)
+        self._key = key
+        self._private_digests: set[str] = set()
         self._code_paths = code_paths
         self._hasher = FileHasher()
         self._byte_count = 0
-        self._are_all_files_private = read_umask() & 0o044 == 0o044
+
+    def collect_facts(self) -> Facts:
+        """Workers recognize a concealed file by its contents, so every copy of it is concealed."""
+        return {
+            key: conceal_digest(value, self._key) if value in self._private_digests else value
+            for key, value in super().collect_facts().items()
+        }
 
     def _is_skipped(self, entry_name: str) -> bool:
         return is_hidden(f"/{entry_name}")
@@ -159,13 +179,16 @@ class _SubmissionWalk(_DirectoryWalk):
     def _add_file(self, name: str, path: Path, status: os.stat_result) -> str | None:
         if name.endswith(_LOG_SUFFIXES) and (not self._is_exhaustive or _is_node_log(path)):
             return "a log"
-        if is_private_file(status) and not (self._are_all_files_private or path in self._code_paths):
+        is_private = is_private_file(status) and path not in self._code_paths
+        if is_private and not self._key:
             return PRIVATE
         max_size = min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count)
         if not self._is_exhaustive and status.st_size > max_size:
             return OVER_LIMIT
         self._byte_count += status.st_size
-        self._facts["content", name] = self._hasher.hash_file(str(path)).digest
+        self._facts["content", name] = digest = self._hasher.hash_file(str(path)).digest
+        if is_private:
+            self._private_digests.add(digest)
         return None
 
 

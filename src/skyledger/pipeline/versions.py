@@ -16,8 +16,13 @@ from msgspec.structs import replace
 
 from skyledger.config.command import PIPELINE_PREFIX, list_placeholders, qualify_program
 from skyledger.pipeline.earlier_files import find_imported_file, list_command_names
-from skyledger.pipeline.submission import is_hidden, list_visible_files, record_submitted_files
-from skyledger.software.records import Record
+from skyledger.pipeline.submission import (
+    decode_submission,
+    is_hidden,
+    list_visible_files,
+    record_submitted_files,
+)
+from skyledger.software.records import conceal_digest
 from skyledger.specs.pipeline import CONTAINER_DIGEST, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
@@ -26,8 +31,11 @@ CODE_DIGEST_VERSION = 5
 _PLAIN_PATH = re.compile(r"[\w./+-]+")  # Any other argument may be a list, a pattern or a shell command.
 
 
-def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
-    """Return `spec` with the digests of its code, which is installed or in the campaign's `directory`."""
+def pin_pipeline(spec: PipelineSpec, directory: str | Path, record_key: bytes = b"") -> PipelineSpec:
+    """Return `spec` with the digests of its code, which is installed or in the campaign's `directory`.
+
+    Without the cluster's `record_key`, small owner-only files are omitted, and no job may read them.
+    """
     directory = Path(directory).resolve()
     importlib.invalidate_caches()
     stages = {
@@ -42,7 +50,7 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path) -> PipelineSpec:
         spec.replace_stages(stages),
         code_digest_version=CODE_DIGEST_VERSION,
         code_digest=_hash_files(code_files := find_code_files(spec, directory)),
-        submitted_files=record_submitted_files(spec, directory, set(code_files.values())),
+        submitted_files=record_submitted_files(spec, directory, set(code_files.values()), record_key),
     )
 
 
@@ -81,15 +89,20 @@ def _find_earlier_files(spec: PipelineSpec, directory: Path | None) -> dict[str,
     return files | _find_declared_files(names, directory)
 
 
-def is_same_pipeline(spec: PipelineSpec, directory: Path, stored: PipelineSpec) -> bool:
+def is_same_pipeline(
+    spec: PipelineSpec, directory: Path, stored: PipelineSpec, record_key: bytes = b""
+) -> bool:
     """Whether `stored` is the unpinned `spec` with its files. New files in `directory` do not count."""
     if not stored.has_records:
         # An earlier release added the files that it had inferred to `files`.
         has_files = set(spec.list_files()) <= set(stored.list_files())
         return has_files and _encode_settings(spec, stored) == _encode_settings(stored, stored)
-    pinned = pin_pipeline(spec, directory)
+    pinned = pin_pipeline(spec, directory, record_key)
     stored_files, files = (
-        Record.decode(item.submitted_files).list_files() if item.submitted_files else {}
+        {
+            name: conceal_digest(digest, record_key)
+            for name, digest in decode_submission(item).list_files().items()
+        }
         for item in (stored, pinned)
     )
     return (

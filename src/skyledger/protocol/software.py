@@ -19,6 +19,12 @@ DigestKey = tuple[str, str, str]
 UseKey = tuple[str, str, str, str, str]
 
 
+def derive_record_key(cluster_id: str | None) -> bytes:
+    """Return the key of the hashes that conceal secrets in records. No release contains the random id."""
+    assert cluster_id is not None, "a process learns the id from its registry leader's first reply"
+    return f"skyledger variables {cluster_id}".encode()
+
+
 class SoftwareUse(Message, frozen=True):
     """Results of one site, stage and pipeline version that have one `environment_digest`."""
 

@@ -176,7 +176,8 @@ class FactCollector:
                 continue
             for real_path, link_path in links.items():
                 if f"{path}/".startswith(f"{real_path}/"):
-                    self.add_fact("content", link_path + path[len(real_path) :], file.digest)
+                    own_path = link_path + path[len(real_path) :]
+                    self.add_fact("content", own_path, self._context.encode_own_digest(file.digest))
 
     def _settle_database_logs(self) -> None:
         """The job may have read new rows, or written them. A checkpoint shows in the database's version."""

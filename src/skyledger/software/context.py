@@ -17,6 +17,7 @@ from skyledger.software.records import (
     UNOBSERVED_KEY,
     Facts,
     Record,
+    conceal_digest,
 )
 
 
@@ -28,6 +29,7 @@ class Context:
     unchecked: tuple[str, ...] = ()  # The stage's `unchecked_inputs`.
     environment: str | None = None  # Identifies the stage's declared `environment`.
     declared_variables: tuple[str, ...] = ()  # The stage's `variables`, which no fixed exclusion covers.
+    concealed_digests: frozenset[str] = frozenset()  # Those in `submit`'s record.
 
     def label_path(self, path: str) -> str:
         """Return the name of `path` in records, which does not change when its root moves."""
@@ -41,6 +43,12 @@ class Context:
                 if name.startswith(label) and name[len(label) : len(label) + 1] in ("", "/"):
                     return root + name[len(label) :]
         return name
+
+    def encode_own_digest(self, digest: str) -> str:
+        """Return the value that `submit` gave one of the pipeline's own files with these contents."""
+        if self.concealed_digests and (value := conceal_digest(digest, self.key)) in self.concealed_digests:
+            return value
+        return digest
 
     def find_unchecked_pattern(self, name: str) -> str | None:
         """Return the entry of `unchecked` that covers `name`, with or without its label."""

@@ -82,10 +82,12 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
 
 def encode_contents(digest: str, status: os.stat_result, path: str, context: Context) -> str:
     """A release exports the value, and the plain digest of a password file would let a reader guess it."""
-    # `submit` has no key for the own files that it records. `OwnFiles` refuses the private ones among them.
-    if is_private_file(status) and (not is_own_name(name := context.label_path(path)) or "/." in name):
-        return hmac.digest(context.key, digest.encode(), "sha256").hex()
-    return digest
+    is_private = is_private_file(status)
+    if not (is_private or context.concealed_digests):
+        return digest
+    if is_own_name(name := context.label_path(path)) and "/." not in name:  # `submit` omits hidden files.
+        return context.encode_own_digest(digest)
+    return hmac.digest(context.key, digest.encode(), "sha256").hex() if is_private else digest
 
 
 def is_private_file(status: os.stat_result) -> bool:

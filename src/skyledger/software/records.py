@@ -18,6 +18,7 @@
 """
 
 import hashlib
+import hmac
 import json
 import os
 import re
@@ -37,6 +38,7 @@ PIPELINE_LABEL = "{pipeline}"
 PACKAGE_LABEL = "{package}"  # Stands for the parent of a function's package, if that is installed.
 OWN_LABELS = (PIPELINE_LABEL, PACKAGE_LABEL)
 ABSENT = "absent"
+CONCEALED_PREFIX = "hmac-"  # See `conceal_digest`.
 ENVIRONMENT_KEY = ("environment", "environment")
 UNOBSERVED_KEY = ("unobserved", "environment")
 # Stands for the external inputs of the other jobs in a batch or a process, as an entry of `unchecked_inputs`.
@@ -75,6 +77,10 @@ class Record:
     @property
     def environment(self) -> str | None:
         return self.facts.get(ENVIRONMENT_KEY)
+
+    @cached_property
+    def concealed_digests(self) -> frozenset[str]:
+        return frozenset(value for value in self.list_files().values() if value.startswith(CONCEALED_PREFIX))
 
     def list_opaque_facts(self) -> list[tuple[str, str]]:
         """Return the name and the cause of each fact that prevents any reuse."""
@@ -144,6 +150,16 @@ def build_record(facts: Mapping[FactKey, str]) -> Record:
 def build_overflow_record(cause: str) -> Record:
     remedy = "declare each job's own files in external_inputs, or list their directory in unchecked_inputs"
     return Record({("opaque", "record limit"): f"{cause}; {remedy}"})
+
+
+def conceal_digest(digest: str, key: bytes) -> str:
+    """Return the digest of a file that may hold a password, so that a release's readers cannot test guesses.
+
+    For the pipeline's own files, `submit` decides, because a worker's copy may have another mode.
+    """
+    if digest.startswith(CONCEALED_PREFIX):
+        return digest
+    return CONCEALED_PREFIX + hmac.digest(key, digest.encode(), "sha256").hex()
 
 
 def is_own_name(name: str) -> bool:

@@ -1,6 +1,7 @@
 """Decides whether a recorded attempt would observe the same facts on this worker."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 from skyledger.software.context import Context
@@ -29,6 +30,8 @@ def find_stale_facts(
     record: Record, context: Context, hasher: FileHasher | None = None
 ) -> Iterator[StaleFact]:
     """Blocks. Yield the facts that prevent reuse, those that need no I/O first. A name may repeat."""
+    if context.concealed_digests != record.concealed_digests:
+        context = replace(context, concealed_digests=record.concealed_digests)
     for name, reason in _compare_facts(record, context, hasher or FileHasher()):
         yield StaleFact(format_name(name), reason)
 

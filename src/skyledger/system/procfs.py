@@ -54,11 +54,6 @@ def list_open_paths(pid: int) -> set[str]:
     return paths
 
 
-def read_umask() -> int:
-    """Unlike `os.umask`, this changes nothing for other threads."""
-    return int(b"0" + read_proc_file("/proc/self/status").partition(b"Umask:\t")[2][:4], 8)
-
-
 def maximize_oom_score() -> None:
     """When memory runs out, the kernel then kills this process rather than the worker."""
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as file:

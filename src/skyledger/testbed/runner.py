@@ -15,6 +15,7 @@ from skyledger.dashboard.server import run_dashboard
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.protocol.operator import Status
+from skyledger.protocol.software import derive_record_key
 from skyledger.release.verify import verify_release
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import TaskStarter, open_background_tasks
@@ -206,7 +207,8 @@ class ScenarioRun:
         campaign = self._scenario.campaign
         with _time_phase(self.report, "plan_s"):
             plan = await asyncio.to_thread(build_plan, campaign)
-            plan = replace(plan, pipeline=pin_pipeline(plan.pipeline, self._scenario.directory))
+            record_key = derive_record_key(self._testbed.cluster_id)
+            plan = replace(plan, pipeline=pin_pipeline(plan.pipeline, self._scenario.directory, record_key))
         self.report.image_job_count = plan.graph.image_job_count
         self.report.patch_job_count = plan.graph.patch_job_count
         self.report.job_counts = plan.graph.stage_job_counts

@@ -10,6 +10,7 @@ from skyledger.protocol.resources import (
     Resources,
     count_concurrent_jobs,
 )
+from skyledger.protocol.software import derive_record_key
 from skyledger.specs.pipeline import AllowedPipeline
 from skyledger.store.client import StoreClient
 from skyledger.worker.faults import LocalFaults
@@ -43,10 +44,7 @@ class WorkerContext:
 
     @property
     def variable_key(self) -> bytes:
-        """The key of the variables' hashes in records. No release contains the cluster's random id."""
-        cluster_id = self.get_cluster_id()
-        assert cluster_id is not None, "only a worker that has reached its registry leader builds records"
-        return f"skyledger variables {cluster_id}".encode()
+        return derive_record_key(self.get_cluster_id())
 
     def count_concurrent_jobs(self, job: Resources) -> int:
         return count_concurrent_jobs(self.slot_count, self.resources, job)

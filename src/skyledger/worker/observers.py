@@ -84,13 +84,13 @@ class StageObserver:
             )
         else:
             record = self._checker.build_record(layers)
-        problem = self._own_files.find_contradiction(record) or ""
+        problem = self._own_files.find_contradiction(record, self.context.key) or ""
         return Verdict(record, problem, bool(problem))
 
     def verify_own_files(self, contradicting_record: Record | None) -> None:
         """Raise `InputError` if the next attempt would contradict `submit`, as an earlier one has."""
         record = self._unobserved_record if self.unobserved_cause else contradicting_record
-        if record is None or not (problem := self._own_files.find_contradiction(record)):
+        if record is None or not (problem := self._own_files.find_contradiction(record, self.context.key)):
             return
         own_facts = {
             (aspect, name): value
