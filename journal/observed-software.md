@@ -99,6 +99,8 @@ System calls cannot distinguish that from `[ -e bad_amplifier ]`, so every rule 
 A pipeline that waits for one file still publishes with no key: the waiting attempts run again, and then all have seen one state.
 One that waits for either of two files is refused until `unchecked_inputs` lists them, and both messages say so. Lock files that jobs create never needed the exception.
 
+A second reader then found the same guess for sizes: any change of size was taken for a shared log, which hid `[ -s flag ]`. Now only a file that the attempt itself writes may grow.
+
 ## Wrong guesses
 
 - *A hash-based `.pyc` may be stale.* Python verifies a checked one itself. conda rewrites `numpy/__config__.py` when it installs it, so the first two jobs conflicted.

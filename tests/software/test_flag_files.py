@@ -58,3 +58,26 @@ def test_flag_that_appears_between_the_reports_of_a_function_discards_the_attemp
     checker = AttemptChecker(Context({}, {}))
     for layers in ([merge_observations(missed, found)], [missed, found]):
         assert checker.find_changed_path(layers) == "/flag"
+
+
+@requires_tracing
+def test_flag_that_is_filled_between_two_tests_of_its_size_discards_the_attempt(site):
+    site.write_files({"flag": ""})
+    source = f"[ -s $ROOT/flag ]; {PAUSE}; [ -s $ROOT/flag ]"
+    attempt = site.run_job(source, lambda _: site.write_files({"flag": "1"}))
+    assert attempt.discard_reasons == [f"{site.root}/flag"]
+
+
+@requires_tracing
+def test_log_that_the_job_itself_fills_keeps_the_attempt(site):
+    site.write_files({"log": ""})
+    attempt = site.run_job("[ -s $ROOT/log ]; echo 1 >> $ROOT/log; [ -s $ROOT/log ]")
+    assert (attempt.exit_code, attempt.discard_reasons) == (0, [])
+
+
+def test_size_may_change_between_the_reports_of_a_function_only_if_it_wrote_the_file():
+    empty, filled = (Observation({("size", "/flag"): size}) for size in "01")
+    written = Observation({("opaque", "/flag"): "the job queried its size and wrote it"})
+    checker = AttemptChecker(Context({}, {}))
+    assert checker.find_changed_path([merge_observations(empty, filled)]) == "/flag"
+    assert checker.find_changed_path([merge_observations(written, empty, filled)]) is None

@@ -36,6 +36,7 @@ class FactCollector:
         self._read_files: dict[str, HashedFile] = {}
         self._changed_names: set[str] = set()
         self._writable_paths: set[str] = set()  # Existing files that the attempt has opened for writing.
+        self._resized_paths: set[str] = set()
         self._linked_paths: set[str] = set()
         self._created_paths: set[str] = set()  # An existing file or link would have stayed as it was.
         self._modified_directories: set[str] = set()
@@ -69,7 +70,9 @@ class FactCollector:
         if self._facts.setdefault((aspect, name), value) != value:
             if aspect in LISTING_SUFFIXES:
                 self._modified_directories.add(path)
-            elif aspect != "size":  # Other jobs append to a log. The check covers a file that was read.
+            elif aspect == "size":
+                self._resized_paths.add(path)
+            else:
                 self._changed_names.add(name)
 
     def add_identity(self, first_path: str, second_path: str) -> None:
@@ -148,9 +151,12 @@ class FactCollector:
         self._read_files.pop(path, None)
 
     def build_observation(self, ends_job: bool, open_paths: frozenset[str] | None) -> Observation:
+        written_paths = self._selector.take_written_paths(ends_job)
+        for path in self._resized_paths.difference(self._writable_paths, written_paths):
+            self.note_change(path)
         self._settle_database_logs()
         self._settle_writable_paths()
-        self._settle_written_paths(self._selector.take_written_paths(ends_job))
+        self._settle_written_paths(written_paths)
         self._add_linked_own_files()
         qualify_name = functools.cache(_qualify_directory)
         for path, role in self._roles.items():

@@ -44,9 +44,11 @@ def merge_observations(first: Observation, *others: Observation) -> Observation:
 
 
 def add_facts(facts: dict[FactKey, str], new_facts: Mapping[FactKey, str]) -> list[str]:
-    """Return the names that would have two values."""
+    """Return the names that would have two values. An opaque file may grow, since the job writes it."""
     return [
         name
         for (aspect, name), value in new_facts.items()
-        if facts.setdefault((aspect, name), value) != value and aspect not in ("size", "opaque", "role")
+        if facts.setdefault((aspect, name), value) != value
+        and aspect not in ("opaque", "role")
+        and not (aspect == "size" and ("opaque", name) in facts)
     ]
