@@ -44,6 +44,16 @@ adding stores already needs the same rolling restart. `site add` refuses while a
 Two sites with a third, registry-only voter were not built. The fence timer needs a third site's reports, and nothing can be accepted
 while one of two storing sites is away, so that voter would only keep operators' commands working.
 
+## A ledger that is restored to before a rebuild
+
+The rebuilt registry waited for an entry that no longer existed, and said nothing. A voter whose replica still had the undone entries already exited
+by R12.9, which the first reproduction showed; the silent case needs a replica without them, or a site that does not vote.
+
+Each such node now reads its site's record once after its start, and exits unless the ledger has its incarnation and token. Staying up with a
+problem in `status` was rejected, because the site would serve a copy of another history. The other sites name it from their cluster files.
+`site rebuild` then skips to above the file's number. Reusing it would give the new machines the old ones' Raft incarnations and storage directory.
+If the backup is from between the entry and the formation, the number is reused, and only the token tells the two registries apart.
+
 ## Later findings
 
 - A lone site's services waited for other sites' reports, so a backlog of several checkpoints stalled. It now has a timer instead.

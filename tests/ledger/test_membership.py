@@ -64,7 +64,8 @@ def test_repeated_rebuild_changes_nothing_and_an_outdated_one_is_void(harness):
     rebuild_site(harness, NORTHMOOR)
     records, actions = dict(harness.campaign.records), list(harness.campaign.actions)
     assert change_site(harness, RebuildSite(NORTHMOOR, 1)) is None
-    assert "changed meanwhile" in change_site(harness, RebuildSite(NORTHMOOR, 3))
+    assert "changed meanwhile" in change_site(harness, RebuildSite(NORTHMOOR, 0))
+    assert "changed meanwhile" in change_site(harness, RetireSite(NORTHMOOR, 3))
     assert "changed meanwhile" in change_site(harness, RetireSite(NORTHMOOR, 0))
     assert (harness.campaign.records, harness.campaign.actions) == (records, actions)
     assert not harness.machine.ledger.out_of_service_sites

@@ -9,6 +9,7 @@ from skyledger.client.sites import SiteChanger
 from skyledger.config.cluster import Role
 from skyledger.deploy.health import check_sites
 from skyledger.node import formation
+from skyledger.node.registry import LEDGER_GROUP
 from skyledger.protocol.control import FenceSite, RebuildSite
 from skyledger.protocol.ledger import ChangeSite, FormSite
 from skyledger.system.errors import InputError, find_first_error
@@ -23,6 +24,7 @@ from tests.simulation.site_changes import (
     start_incarnation,
     wait_until_in_service,
 )
+from tests.simulation.suspensions import Backup
 
 EASTGATE = FURTHER_SITES[0]
 FOUR_SHARES = (1, 1, 1, 1)
@@ -184,7 +186,7 @@ async def test_added_site_takes_work_and_retires_without_a_short_block(cluster):
         async with asyncio.timeout(60):
             assert await SiteChanger(cluster.operators[EASTGATE], EASTGATE).retire_site(print) == (1, True)
         await cluster.wait_until(lambda: len(errors) == 3, "its registry nodes exit")
-    assert all("was retired" in error for error in errors.values())
+    assert all("was retired" in error for error in errors.values()), errors
     cluster.destroy_site(EASTGATE)
     cluster.destroy_site(WESTHAVEN)
     await cluster.finish_campaign()
@@ -232,3 +234,49 @@ async def test_site_that_joins_a_lone_one_copies_its_blocks(cluster):
     await cluster.wait_until(
         lambda: all(len(record.holders) == 2 for record in cluster.campaign.records.values()), "both hold all"
     )
+
+
+@pytest.mark.parametrize(("site", "keeps_entry"), [(NORTHMOOR, False), (NORTHMOOR, True), (EASTGATE, False)])
+def test_site_exits_and_can_be_rebuilt_after_the_ledger_has_lost_its_formation(site, keeps_entry):
+    """With `keeps_entry`, the ledger's backup is from between `site rebuild` and the site's first start."""
+
+    @simulate_cluster(shares=FOUR_SHARES)
+    async def run_script(cluster):
+        await cluster.wait_for_repairs()
+        cluster.destroy_site(site)
+        backup = Backup(cluster)
+        await open_changer(cluster, site).rebuild_site()
+        backup = Backup(cluster) if keeps_entry else backup
+        start_incarnation(cluster, site, 1)
+        await wait_until_in_service(cluster, site)
+        checker, registries = cluster.monitor.registry_groups[site], cluster.list_hosts(site, Role.REGISTRY)
+        for host in registries:
+            host.kill(reboot=True)
+            if site == NORTHMOOR:  # A replica with the undone entries would exit by R12.9.
+                host.disk.remove_directory(LEDGER_GROUP)
+                host.disk.sync_directory("")
+        later_disks = {host: host.disk.copy() for host in cluster.list_hosts(site)}
+        cluster.destroy_site(site)
+        await backup.restore_cluster([])
+        await asyncio.sleep(5)
+
+        start_incarnation(cluster, site, 1, later_disks)
+        cluster.monitor.registry_groups[site] = checker
+        # The site's copy of the ledger is from the undone history, which the checker has forgotten.
+        with record_exits(site, errors := {}), mock.patch.object(cluster.monitor.registry, "check_entry"):
+            await cluster.wait_until(lambda: len(errors) == len(registries), "the nodes exit")
+        assert all(f"run `skyledger site rebuild {site}`" in error for error in errors.values()), errors
+        cluster.destroy_site(site)
+        if site == NORTHMOOR and not keeps_entry:
+            problems = (await cluster.operators[LYRA].get_status()).problems
+            assert sum(f"the ledger lacks incarnation 1 of {site}" in text for text in problems) == 1
+
+        result = await open_changer(cluster, site).rebuild_site()
+        assert result == ((1, False) if keeps_entry else (2, True))
+        start_incarnation(cluster, site, result.incarnation)
+        await wait_until_in_service(cluster, site)
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+        assert any(record.owner == site for record in cluster.campaign.records.values())
+
+    run_script()

@@ -83,20 +83,19 @@ class SiteChanger:
             return SiteChangeResult(record.incarnation, is_changed=False)
         await self._check_cluster_files()
         await self._check_stopped(record.incarnation)
-        return await self._commit_change(AddSite(self._site, record.incarnation + 1))
+        incarnation = max(record.incarnation + 1, self._cluster.sites[self._site].incarnation)
+        return await self._commit_change(AddSite(self._site, incarnation))
 
     async def rebuild_site(self, lost_block_count: int = 0) -> SiteChangeResult:
         record = (await self.read_modes()).get_record(self._site)
-        if record.awaits_formation:
-            return SiteChangeResult(record.incarnation, is_changed=False)
-        if (
-            record.incarnation
-            and not record.is_retired
-            and await self._list_running_nodes(record.incarnation)
+        # The file is ahead after a restore of the ledger. Machines and site storage may have used its number.
+        latest = max(record.incarnation, self._cluster.sites[self._site].incarnation)
+        if latest == record.incarnation > 0 and (
+            record.awaits_formation or (not record.is_retired and await self._list_running_nodes(latest))
         ):
-            return SiteChangeResult(record.incarnation, is_changed=False)
+            return SiteChangeResult(latest, is_changed=False)
         await self._check_stopped(record.incarnation)
-        return await self._commit_change(RebuildSite(self._site, record.incarnation + 1, lost_block_count))
+        return await self._commit_change(RebuildSite(self._site, latest + 1, lost_block_count))
 
     async def retire_site(self, report_progress: ProgressCallback | None = None) -> SiteChangeResult:
         """With `report_progress`, first drain the site unless it is fenced, and wait until it is ready."""

@@ -43,7 +43,9 @@ def is_applied(modes: SiteModes, change: SiteChange) -> bool:
 def find_refusal(ledger: Ledger, change: SiteChange) -> str | None:
     """Return why `change`, which is not yet applied, is void."""
     site, record = change.site, ledger.site_modes.get_record(change.site)
-    if change.incarnation != record.incarnation + (not isinstance(change, RetireSite)):
+    # A new incarnation may skip those that a restore has removed from the ledger.
+    is_new = change.incarnation > record.incarnation
+    if not (change.incarnation == record.incarnation if isinstance(change, RetireSite) else is_new):
         return f"site {site} has changed meanwhile, and is now incarnation {record.incarnation}"
     match change:
         case RetireSite():

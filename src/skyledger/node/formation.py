@@ -39,7 +39,7 @@ from skyledger.node.discovery import (
     fetch_quorum_tokens,
     watch_cluster_id,
 )
-from skyledger.node.incarnation import claim_formation
+from skyledger.node.incarnation import claim_formation, confirm_formation
 from skyledger.node.registry import REGISTRY_GROUP, initialize_registry
 from skyledger.node.routes import register_probe_handler
 from skyledger.protocol.deployment import GET_FORMATION_REPORT, FormationReport, FormationState, Stamp
@@ -133,6 +133,8 @@ class Formation:
                 open_background_tasks() as start_task,
             ):
                 start_task(self._maintain_stamp())
+                if self._stamp.site_incarnation and self._node.role == Role.REGISTRY:
+                    start_task(confirm_formation(self._cluster, self._network, self._stamp))
                 yield
         except ForeignClusterError as error:
             name, remedy = self._node.name, stamps.FOREIGN_DIRECTORY_REMEDY
@@ -300,6 +302,8 @@ class Formation:
             stamps.check_membership(peer_stamp, self._cluster)
             logger.warning("the data directory is empty in an existing cluster; starting blank")
         stamp = stamps.build_stamp(self._cluster, self._node.name, peer_stamp.cluster_id, site_incarnation)
+        if self._node.role == Role.REGISTRY and site_incarnation:
+            stamp = replace(stamp, formation_token=peer_stamp.formation_token)
         await self._store_stamp(FormationState.STARTED, stamp, stamps.STAMP_FILE)
 
     async def _prepare_formation(self, reports: dict[str, FormationReport]) -> None:

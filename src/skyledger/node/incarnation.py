@@ -36,11 +36,33 @@ async def claim_formation(cluster: ClusterConfig, network: Network, stamp: Stamp
     except RpcError:
         return "a ledger quorum of the other sites"
     if incarnation > record.incarnation:
-        return f"`skyledger site add {site}` or `site rebuild` to commit incarnation {incarnation}"
+        return (
+            f"`skyledger site add {site}` to commit incarnation {incarnation}. If the ledger was restored "
+            f"since that, run `skyledger site rebuild {site}` and restart with the file that it writes"
+        )
     return (
         f"the operator: incarnation {incarnation} of {site} has formed on other directories, or has ended. "
         f"Mount or restore them, or stop these nodes, empty their data and run `skyledger site rebuild`"
     )
+
+
+async def confirm_formation(cluster: ClusterConfig, network: Network, stamp: Stamp) -> None:
+    """Raise `NodeRefusedError` if a restore has removed this node's formation from the ledger."""
+    site, incarnation = network.identity.site, stamp.site_incarnation
+    ledger = LeaderClient(network, cluster.list_ledger_nodes(site))
+    while True:
+        with contextlib.suppress(RpcError):
+            record = (await ledger.call(READ_SITE_MODES, None, timeout_s=LEDGER_TIMEOUT_S)).get_record(site)
+            break
+        await asyncio.sleep(POLL_INTERVAL_S)
+    # A node that an earlier build started on an empty directory has no token.
+    is_recorded = record.formation_token and stamp.formation_token in ("", record.formation_token)
+    if not (record.has_ended_incarnation(incarnation) or (record.incarnation == incarnation and is_recorded)):
+        raise NodeRefusedError(
+            f"the ledger does not know this registry of incarnation {incarnation} of {site}, so it was "
+            "restored to an earlier state. Restore the voting sites from later backups; or stop this site, "
+            f"run `skyledger site rebuild {site}` and move its data directories away"
+        )
 
 
 async def watch_replica(network: Network, group: RaftGroup[Any], replica: LedgerMachine) -> None:

@@ -142,7 +142,8 @@ class LedgerLink:
         base_sequence = self._context.machine.ledger.sequence
         # A rebuilt site's replica replays the ledger from its start, where old campaigns are still open.
         record = replica.ledger.site_modes.get_record(self._context.site)
-        if replica.ledger.sequence > base_sequence and record.incarnation >= self._context.site_incarnation:
+        has_formed = record.incarnation >= self._context.site_incarnation and not record.awaits_formation
+        if replica.ledger.sequence > base_sequence and has_formed:
             with self._context.network.busy_marker:
                 delta = replica.ledger.build_delta(base_sequence)
             await self._commit_delta(delta, replica.cluster_version)
@@ -183,6 +184,19 @@ class LedgerLink:
         if self._divergence:
             remedy = "keep every data directory, and see 'Restore several sites' in the runbook"
             yield Problem(ProblemKind.DIVERGED_LOG, self._divergence, remedy)
+        cluster, ledger = self._context.cluster, self._context.machine.ledger
+        for site, config in cluster.sites.items() if self.is_fresh else ():
+            known = ledger.site_modes.get_record(site).incarnation
+            # Any other site with such a file may only be waiting for `site add`.
+            if config.incarnation > known and (
+                known or site in cluster.voting_sites or site in ledger.list_known_sites()
+            ):
+                yield Problem(
+                    ProblemKind.SILENT_SITE,
+                    f"the ledger lacks incarnation {config.incarnation} of {site}, which the cluster file "
+                    "has, so that site cannot work. It was probably restored to before a `site rebuild`",
+                    f"stop {site}, and run `skyledger site rebuild {site}`",
+                )
 
     async def _wait_for_copy(self, sequence: int, timeout_s: float = COPY_TIMEOUT_S) -> bool:
         deadline = get_time() + timeout_s
