@@ -52,7 +52,8 @@ The first run on real processes was refused, because rows in the patches next to
 A fingerprint had the whole table of stages. It now has only the stage's dimension and its sources' names and dimensions, and `sources` follows the stage's own `inputs`, so that no other stage can reorder its digest.
 `input_digest` cannot tell equal bytes from different jobs, so the keys of each source are compared too.
 
-A reused row keeps its packs, and an output's pack depends on whether it is read. So the first reader of an unpublished output reruns that stage.
-Putting every output in the input pack would avoid that, but frontiers would then carry outputs that nobody reads.
+A reused row keeps its packs, and an output's pack depends on whether it is read. So the first reader of an unpublished output at first reran that stage, although its site still had the bytes.
+Putting every output in the input pack would avoid that, but frontiers would then carry outputs that nobody reads. Letting readers use the old pack would make every transfer, repair and deletion depend on a second campaign's kinds.
+Instead the store copies the unpublished outputs into packs of the successor's kinds, as it does for `repeats`, up to 1 GiB in one call. Jobs whose pack is lost or at another site run again.
 
 An exclusion belongs to a stage's name. Dropping it silently after a rename would bring a bad image back, so `submit` refuses.

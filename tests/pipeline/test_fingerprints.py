@@ -53,7 +53,7 @@ def test_changed_file_affects_its_readers_and_only_code_is_waived(tmp_path, earl
         ({"version": "2", "image": replace(SPEC.image, memory_gb=8, timeout_s=5)}, [[], []]),
         ({"image": replace(SPEC.image, parameters={"gain": 1.0})}, [["parameters"], []]),
         ({"parameters": {"gain": 2}}, [[], ["parameters"]]),
-        ({"patch": replace(SPEC.patch, inputs=("image", "mask"))}, [["patch.inputs"], ["inputs"]]),
+        ({"patch": replace(SPEC.patch, inputs=("image", "mask"))}, [[], ["inputs"]]),
         ({"patch": replace(SPEC.patch, publish=("catalog",))}, [[], ["publish"]]),
     ],
 )

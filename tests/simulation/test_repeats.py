@@ -38,8 +38,8 @@ def test_packs_are_copied_only_after_the_barrier_and_in_bounded_batches(monkeypa
         await asyncio.sleep(2)
         assert (await cluster.operators[LYRA].get_status()).stages["pixels"].done_job_count == 0
 
-    monkeypatch.setattr("skyledger.reuse.adoption.MAX_BATCH_JOBS", 2)
-    monkeypatch.setattr("skyledger.reuse.adoption.MAX_REPLY_BATCHES", 1)
+    monkeypatch.setattr("skyledger.reuse.values.MAX_BATCH_JOBS", 2)
+    monkeypatch.setattr("skyledger.reuse.values.MAX_REPLY_BATCHES", 1)
     cluster = run_graph(
         REPEATS.replace_stage("fit", needs_approval=True), 3, check_progress, policy=NO_INTERMEDIATES
     )

@@ -127,7 +127,26 @@ def test_added_reader_reruns_no_earlier_stage() -> None:
     assert count_by_stage(jobs) == select_job_counts(plan, "shapes")
 
 
-def test_first_reader_of_an_output_reruns_its_stage() -> None:
+def build_current_plan(graph: Graph) -> Plan:
+    plan = build_plan(graph)
+    return dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=5))
+
+
+@pytest.mark.parametrize("publish", [(), ("stars",)])
+@pytest.mark.parametrize("is_reader_added", [True, False])
+@mock.patch.multiple("skyledger.reuse.values", MAX_BATCH_JOBS=2, MAX_REPLY_BATCHES=1)
+@mock.patch("skyledger.pipeline.loader.verify_code", lambda *_: None)
+def test_first_or_last_reader_of_an_output_reruns_only_itself(
+    is_reader_added: bool, publish: tuple[str, ...]
+) -> None:
+    earlier = CHAIN.replace_stage("calibrate", publish=publish)
+    graph = earlier.replace_stage("force", inputs=("calibrate.mask", "measure.catalog"))
+    earlier, graph = (earlier, graph) if is_reader_added else (graph, earlier)
+    jobs, estimate = run_successor(graph, plan := build_current_plan(graph), build_current_plan(earlier))
+    assert count_by_stage(jobs) == count_predicted_runs(estimate) == select_job_counts(plan, "force")
+
+
+def test_first_reader_reruns_the_stage_in_a_campaign_of_an_earlier_build() -> None:
     graph = CHAIN.replace_stage("force", inputs=("calibrate.mask", "measure.catalog"))
     jobs, estimate = run_successor(graph, plan := build_plan(graph), build_plan(CHAIN))
     assert count_by_stage(jobs) == plan.graph.stage_job_counts

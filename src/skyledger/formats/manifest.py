@@ -1,6 +1,6 @@
 """A block's manifest: a Parquet file with one row per job, in job order, and a `ManifestHeader`."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Any
 
@@ -144,11 +144,17 @@ def read_output_locations(manifest: Buffer, names: Sequence[str]) -> OutputLocat
 
 def read_source_rows(contents: Buffer) -> SourceRows:
     manifest = Manifest(contents)
-    pack_columns: dict[str, list[str]] = {}
-    for name, kind in manifest.header.outputs.items():
-        pack_columns.setdefault(format_pack_column(kind), []).append(name)
     header, table = manifest.header, manifest.read_all_columns()
+    pack_columns = group_pack_columns(header.outputs)
     return SourceRows(header.campaign, header.list_packs(), pack_columns, table, manifest.records)
+
+
+def group_pack_columns(kinds: Mapping[str, FileKind]) -> dict[str, list[str]]:
+    """Return the outputs that each `KIND_pack` column locates."""
+    pack_columns: dict[str, list[str]] = {}
+    for name, kind in sorted(kinds.items()):
+        pack_columns.setdefault(format_pack_column(kind), []).append(name)
+    return pack_columns
 
 
 def format_pack_column(kind: FileKind) -> str:

@@ -21,6 +21,7 @@ from skyledger.protocol.files import FileRef, VersionCount
 from skyledger.protocol.work import Completion, PackCopy
 
 REUSED_FROM = "reused_from"
+_PUBLISHED_PACK = "published_pack"
 # With those of external inputs, these columns describe the attempt that gave a result.
 _ATTEMPT_COLUMNS = (
     *("site", "epoch", "worker", "attempt", "finished_at", "pipeline_version", "environment_digest"),
@@ -36,6 +37,17 @@ class SourceRows(NamedTuple):
     pack_columns: dict[str, list[str]]  # The outputs that each `KIND_pack` column locates.
     table: pa.Table
     records: Sequence[FileRef] = ()  # See `Manifest.records`.
+
+    def select_published_outputs(self) -> "SourceRows":
+        """Return the rows without the locations of other outputs, which a successor has repacked."""
+        others = {column: names for column, names in self.pack_columns.items() if column != _PUBLISHED_PACK}
+        offsets = [f"{name}_offset" for names in others.values() for name in names]
+        return self._replace(
+            pack_columns={
+                column: names for column, names in self.pack_columns.items() if column not in others
+            },
+            table=self.table.drop_columns([*others, *offsets]),
+        )
 
 
 def insert_reused_rows(
@@ -55,6 +67,12 @@ def insert_reused_rows(
             source_jobs = np.frombuffer(reused.source_jobs, "<u4")[is_winner]
             if (source := sources[reused.manifest]).campaign == completion.campaign:
                 parts.append(_take_adopted_rows(table, source, source_jobs))
+            elif merged.sources[index].records:  # Its unpublished outputs are in packs of its own.
+                part = _take_rows(source.select_published_outputs(), source_jobs, reused.copies, packs)
+                for name in table.column_names:
+                    if name.endswith(("_pack", "_offset")) and name not in part.column_names:
+                        part = part.append_column(name, table[name].take(convert_to_arrow(jobs[is_winner])))
+                parts.append(part)
             else:
                 parts.append(_take_rows(source, source_jobs, reused.copies, packs))
             rows[jobs[is_winner]] = np.arange(row_count, row_count + winner_count)

@@ -23,8 +23,8 @@ class JobPairs(NamedTuple):
     jobs: IntArray
     other_jobs: IntArray
 
-    def select_pairs(self, mask: BoolArray | slice) -> "JobPairs":
-        return JobPairs(self.jobs[mask], self.other_jobs[mask])
+    def select_pairs(self, selection: BoolArray | IntArray | slice) -> "JobPairs":
+        return JobPairs(self.jobs[selection], self.other_jobs[selection])
 
 
 def find_indexes(values: NDArray[Any], targets: NDArray[Any]) -> IntArray:

@@ -4,8 +4,8 @@ The copies are packs of the adopting block, so transfers, repairs and deletions 
 """
 
 import asyncio
-from collections.abc import Iterator, Mapping
-from typing import NamedTuple
+from collections.abc import Mapping
+from itertools import islice
 
 import numpy as np
 import pyarrow as pa
@@ -14,55 +14,37 @@ from pyroaring import BitMap
 
 from skyledger.formats.columns import build_binary_array, convert_to_arrow, convert_to_numpy, get_null_mask
 from skyledger.formats.digests import DIGEST_DTYPE
-from skyledger.formats.manifest import Manifest, OutputColumns
+from skyledger.formats.manifest import Manifest
 from skyledger.formats.reused_rows import factorize_versions
 from skyledger.formats.rows import Outcomes, Provenance, build_completion
 from skyledger.formats.rows_header import decode_rows, get_record_dtype
 from skyledger.formats.software import factorize_uses
-from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.plan.arrays import IntArray, sort_unique
+from skyledger.plan.arrays import IntArray
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.reuse import AdoptionReply, AdoptionRequest
 from skyledger.protocol.work import Completion, ReusedRows
+from skyledger.reuse import values
 from skyledger.store.client import StoreClient
 from skyledger.system.disk import Buffer
 
-MAX_BATCH_JOBS = 4096  # A completion has its rows, and is one entry of the registry's log.
-MAX_BATCH_BYTES = 64 << 20  # Unless one job has more.
-MAX_REPLY_BATCHES = 16
-
 Packs = list[tuple[FileRef, Buffer]]
-
-
-class _Span(NamedTuple):
-    """The bytes of one pack that have the values of one output for some of a batch's jobs."""
-
-    output: str
-    indexes: IntArray  # In the batch.
-    pack: FileRef
-    offset: int
-    size: int
 
 
 async def adopt_block(stores: StoreClient, request: AdoptionRequest) -> AdoptionReply:
     first = await asyncio.to_thread(_FirstBlock, request, await stores.read_file(request.first_manifest))
     excluded_jobs, adoptable_jobs = first.classify_jobs()
     completions = [
-        first.build_exclusions(excluded_jobs[start : start + MAX_BATCH_JOBS])
-        for start in range(0, len(excluded_jobs), MAX_BATCH_JOBS)
+        first.build_exclusions(excluded_jobs[start : start + values.MAX_BATCH_JOBS])
+        for start in range(0, len(excluded_jobs), values.MAX_BATCH_JOBS)
     ]
     remaining_jobs = BitMap(adoptable_jobs.tolist())
-    for _, jobs in zip(range(MAX_REPLY_BATCHES), first.split_batches(adoptable_jobs), strict=False):
-        remaining_jobs -= BitMap(jobs.tolist())
-        spans = first.list_spans(jobs)
-        try:
-            buffers = await stores.read_ranges([(span.pack, span.offset, span.size) for span in spans])
-        except RpcError as error:
-            if error.code is ErrorCode.NOT_FOUND or (request.skips_unreachable and not error.is_overload):
-                continue
-            raise
-        if adoption := await asyncio.to_thread(first.build_adoption, jobs, spans, buffers, stores.site):
+    for indexes in islice(values.split_jobs(first.locations, adoptable_jobs), values.MAX_REPLY_BATCHES):
+        remaining_jobs -= BitMap((jobs := adoptable_jobs[indexes]).tolist())
+        outputs = await values.read_values(stores, first.locations, jobs, request.skips_unreachable)
+        if outputs and (
+            adoption := await asyncio.to_thread(first.build_adoption, jobs, outputs, stores.site)
+        ):
             completion, packs = adoption
             await stores.put_files(packs)
             completions.append(completion)
@@ -75,7 +57,7 @@ class _FirstBlock:
         manifest = Manifest(contents)
         self._records = manifest.records
         self._table = manifest.read_all_columns()
-        self._locations = manifest.read_locations(request.pipeline.stages[request.stage.name].outputs)
+        self.locations = manifest.read_locations(request.pipeline.stages[request.stage.name].outputs)
 
     def classify_jobs(self) -> tuple[IntArray, IntArray]:
         """Return the request's jobs that are excluded, and those whose results may be adopted."""
@@ -85,46 +67,17 @@ class _FirstBlock:
         is_current = np.array([pair in request.versions for pair in pairs])[codes]
         return jobs[is_excluded[jobs]], jobs[(is_current & ~is_excluded)[jobs]]
 
-    def split_batches(self, jobs: IntArray) -> Iterator[IntArray]:
-        """Jobs of one pack stay together, so that a batch needs few reads."""
-        outputs = list(self._locations.outputs.values())
-        jobs = jobs[np.argsort(outputs[0].pack_index[jobs], kind="stable")]
-        totals = np.cumsum([0, *np.sum([columns.size[jobs] for columns in outputs], axis=0).tolist()])
-        start = 0
-        while start < len(jobs):
-            stop = int(totals.searchsorted(totals[start] + MAX_BATCH_BYTES, "right")) - 1
-            stop = min(max(stop, start + 1), start + MAX_BATCH_JOBS)
-            yield np.sort(jobs[start:stop])
-            start = stop
-
-    def list_spans(self, jobs: IntArray) -> list[_Span]:
-        spans = []
-        for name, columns in self._locations.outputs.items():
-            pack_indexes = np.where(columns.size[jobs] > 0, columns.pack_index[jobs], -1)
-            for pack_index in sort_unique(pack_indexes[pack_indexes >= 0]).tolist():
-                indexes = np.flatnonzero(pack_indexes == pack_index)
-                offsets = columns.offset[jobs[indexes]]
-                start, stop = int(offsets.min()), int((offsets + columns.size[jobs[indexes]]).max())
-                spans.append(_Span(name, indexes, self._locations.packs[pack_index], start, stop - start))
-        return spans
-
     def build_exclusions(self, jobs: IntArray) -> Completion:
         reasons = self._table["exclusion_reason"].take(convert_to_arrow(jobs)).to_pylist()
         empty = build_binary_array(b"", np.zeros(len(jobs) + 1, np.int64))
-        outputs = dict.fromkeys(self._locations.outputs, empty)
+        outputs = dict.fromkeys(self.locations.outputs, empty)
         return self._build_completion(jobs, outputs, dict(zip(jobs.tolist(), reasons, strict=True)))[0]
 
     def build_adoption(
-        self, jobs: IntArray, spans: list[_Span], buffers: list[Buffer], site: str
+        self, jobs: IntArray, outputs: values.Values, site: str
     ) -> tuple[Completion, Packs] | None:
         """Return None unless the bytes have the digests of the first instance's manifest."""
-        request, locations = self._request, self._locations.outputs
-        outputs = {
-            name: _gather_values(
-                columns, jobs, [item for item in zip(spans, buffers, strict=True) if item[0].output == name]
-            )
-            for name, columns in locations.items()
-        }
+        request, locations = self._request, self.locations.outputs
         completion, packs = self._build_completion(jobs, outputs, {})
         records = np.frombuffer(
             decode_rows(completion.rows).records, get_record_dtype(request.pipeline, request.stage)
@@ -174,16 +127,3 @@ class _FirstBlock:
             stage=request.stage,
             ring_position=request.first_manifest.ring_position,
         )
-
-
-def _gather_values(
-    columns: OutputColumns, jobs: IntArray, spans: list[tuple[_Span, Buffer]]
-) -> pa.LargeBinaryArray:
-    sizes, values = columns.size[jobs], [memoryview(b"")] * len(jobs)
-    for span, buffer in spans:
-        view, starts = memoryview(buffer), columns.offset[jobs[span.indexes]] - span.offset
-        for index, start, size in zip(
-            span.indexes.tolist(), starts.tolist(), sizes[span.indexes].tolist(), strict=True
-        ):
-            values[index] = view[start : start + size]
-    return build_binary_array(b"".join(values), np.append(0, sizes.cumsum()))

@@ -8,7 +8,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from skyledger.formats.external import read_file_contents
-from skyledger.formats.manifest import read_output_locations, read_source_rows
+from skyledger.formats.manifest import group_pack_columns, read_output_locations, read_source_rows
 from skyledger.formats.reused_rows import SourceRows
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import RpcError
@@ -27,6 +27,7 @@ from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.work import Completion
 from skyledger.reuse import rows
 from skyledger.reuse.packs import PackAdopter, ensure_replicas
+from skyledger.reuse.repacking import Repacker
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import process_items
 
@@ -41,6 +42,7 @@ class BlockMatcher:
         self._request = request
         self.unmatched_jobs = BitMap.deserialize(request.jobs)
         self.completions: list[Completion] = []
+        self._repacker: Repacker | None = None
         self._input_locations: rows.InputLocations | None = None
 
     async def match_source(self, source: MatchSource, matcher: PlanMatcher) -> None:
@@ -49,11 +51,24 @@ class BlockMatcher:
             jobs = jobs & BitMap.deserialize(source.confirmed_jobs)
         async with aclosing(self._iterate_candidates(source, matcher, jobs)) as candidates:
             async for block, source_rows, pairs in candidates:
-                stage = matcher.expander.plan.graph.get_stage_name(self._request.block)
-                adopter = PackAdopter(self._stores, self._request, stage, block, source_rows)
-                for completion in await adopter.adopt_rows(pairs):
+                for completion in await self._adopt_rows(matcher.expander.plan, block, source_rows, pairs):
                     self.completions.append(completion)
                     self.unmatched_jobs -= BitMap.deserialize(completion.jobs)
+
+    async def _adopt_rows(
+        self, plan: Plan, block: SourceBlock, source: SourceRows, pairs: JobPairs
+    ) -> list[Completion]:
+        stores, request, stage = self._stores, self._request, plan.graph.get_stage(self._request.block)
+        repacker = self._repacker = self._repacker or Repacker(stores, request, plan.pipeline, stage)
+        if repacker.is_exhausted or not len(pairs.jobs):
+            return []
+        if source.pack_columns == group_pack_columns(repacker.kinds):
+            return await PackAdopter(stores, request, stage.name, block, source).adopt_rows(pairs)
+        adopter = PackAdopter(stores, request, stage.name, block, source.select_published_outputs())
+        contents = await stores.read_file(block.seal.manifest)
+        locations = await asyncio.to_thread(read_output_locations, contents, repacker.names)
+        batches = await repacker.copy_outputs(locations, await adopter.select_present_pairs(pairs))
+        return await adopter.adopt_repacked_rows(batches)
 
     async def list_recorded_files(self, source: MatchSource, matcher: PlanMatcher) -> RecordedFiles:
         records: RecordedFiles = {}

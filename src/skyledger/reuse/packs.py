@@ -19,6 +19,7 @@ from skyledger.protocol.files import FileKind, FileRef, hash_manifests
 from skyledger.protocol.reuse import MatchRequest, SourceBlock
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion, PackCopy, ReusedRows
+from skyledger.reuse.repacking import RepackedBatch
 from skyledger.reuse.rows import group_by_use
 from skyledger.store.client import StoreClient
 
@@ -46,13 +47,25 @@ class PackAdopter:
         self._source = source
         # By pack column and job.
         self._pack_indexes = np.array(
-            [convert_to_numpy(source.table[name], np.int32) for name in source.pack_columns]
-        )
+            [convert_to_numpy(source.table[name], np.int32) for name in source.pack_columns], np.int32
+        ).reshape(-1, len(source.table))
         self._is_present = np.zeros(len(source.packs) + 1, np.bool_)
         self._copies: dict[int, PackCopy] = {}
 
     async def adopt_rows(self, pairs: JobPairs) -> list[Completion]:
         """Return completions for those of `pairs` whose INPUT and PUBLISHED packs are at this site."""
+        await self._copy_partial_packs(pairs := await self.select_present_pairs(pairs))
+        return [
+            self._build_completion(pairs.select_pairs(slice(start, start + MAX_COMPLETION_JOBS)))
+            for start in range(0, len(pairs.jobs), MAX_COMPLETION_JOBS)
+        ]
+
+    async def adopt_repacked_rows(self, batches: Sequence[RepackedBatch]) -> list[Completion]:
+        """`batches` are from `select_present_pairs`, and `pack_columns` locates only published outputs."""
+        await self._copy_partial_packs(*(batch.pairs for batch in batches))
+        return [self._build_completion(*batch) for batch in batches]
+
+    async def select_present_pairs(self, pairs: JobPairs) -> JobPairs:
         packs = self._source.packs
         is_required = np.array([*(pack.kind != FileKind.INTERMEDIATE for pack in packs), False])
         indexes = self._list_packs(pairs.other_jobs)
@@ -61,20 +74,18 @@ class PackAdopter:
             self._stores, self._request, [packs[index] for index in indexes]
         )
         is_missing = is_required & ~self._is_present
-        pairs = pairs.select_pairs(~is_missing[self._pack_indexes[:, pairs.other_jobs]].any(axis=0))
+        return pairs.select_pairs(~is_missing[self._pack_indexes[:, pairs.other_jobs]].any(axis=0))
 
+    async def _copy_partial_packs(self, *reused_pairs: JobPairs) -> None:
         is_reused = np.zeros(len(self._source.table), np.bool_)
-        is_reused[pairs.other_jobs] = True
+        for pairs in reused_pairs:
+            is_reused[pairs.other_jobs] = True
         partial_indexes = np.intersect1d(self._list_packs(is_reused), self._list_packs(~is_reused))
         for index in partial_indexes[self._is_present[partial_indexes]].tolist():
-            contents = await self._stores.read_file(packs[index])
+            contents = await self._stores.read_file(self._source.packs[index])
             copy, contents = await asyncio.to_thread(self._copy_values, index, contents, is_reused)
             await self._stores.put_files([(copy.pack, contents)])
             self._copies[index] = copy
-        return [
-            self._build_completion(pairs.select_pairs(slice(start, start + MAX_COMPLETION_JOBS)))
-            for start in range(0, len(pairs.jobs), MAX_COMPLETION_JOBS)
-        ]
 
     def _list_packs(self, jobs: IntArray | BoolArray) -> IntArray:
         indexes = sort_unique(self._pack_indexes[:, jobs].ravel())
@@ -108,7 +119,9 @@ class PackAdopter:
         )
         return PackCopy(pack, ranges), contents
 
-    def _build_completion(self, pairs: JobPairs) -> Completion:
+    def _build_completion(
+        self, pairs: JobPairs, new_packs: Sequence[FileRef] = (), records: bytes = b""
+    ) -> Completion:
         request, table, manifest = self._request, self._source.table, self._block.seal.manifest
         indexes = self._list_packs(pairs.other_jobs)
         present = indexes[self._is_present[indexes]].tolist()
@@ -133,8 +146,9 @@ class PackAdopter:
             jobs=encode_completion_jobs(pairs.jobs.astype(np.uint32)),
             inputs_digest=hash_manifests(request.inputs),
             slot_seconds=0.0,
-            packs=[*packs, manifest],  # A repair must preserve the manifest too, since sealing reads it.
-            rows=encode_rows(Rows("", "", string_ids, {}, memoryview(b""))),
+            # A repair must preserve the manifest too, since sealing reads it.
+            packs=[*packs, *new_packs, manifest],
+            rows=encode_rows(Rows("", "", string_ids, {}, memoryview(records))),
             catalog_schema_ids=tuple(schema_ids),
             reused=ReusedRows(manifest, pairs.other_jobs.astype("<u4").tobytes(), copies),
             software=tuple(use for use in uses if use.record),

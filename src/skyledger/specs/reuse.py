@@ -127,7 +127,10 @@ class ReuseSpec(StoredMap, frozen=True):
         if _describe_role(origin.pipeline, stage) != _describe_role(pipeline, stage):
             return ["stages"]
         is_strict, version = pipeline.code_digest_version >= 3, origin.pipeline.version
-        settings, earlier = (_encode_settings(item, stage, is_strict) for item in (pipeline, origin.pipeline))
+        settings, earlier = (
+            _encode_settings(item, stage, is_strict, pipeline.has_records)
+            for item in (pipeline, origin.pipeline)
+        )
         spec, earlier_spec = pipeline.stages[stage], origin.pipeline.stages[stage]
         if spec.reuse_environments or (origin.pipeline.has_records and not spec.is_builtin):
             del settings["environment"]  # Each row's digest decides (R18).
@@ -194,13 +197,17 @@ def _is_split(pipeline: PipelineSpec) -> bool:
     return bool(pipeline.image.code_digest)
 
 
-def _encode_settings(pipeline: PipelineSpec, stage: StageName, keeps_order: bool) -> dict[str, bytes]:
+def _encode_settings(
+    pipeline: PipelineSpec, stage: StageName, keeps_order: bool, can_repack: bool
+) -> dict[str, bytes]:
     """Encoding distinguishes 1 from 1.0 and true, and makes NaN equal to itself."""
     spec, parameters = pipeline.stages[stage], pipeline.get_parameters(stage)
     settings: dict[str, Any] = asdict(pipeline) | asdict(spec) | {"parameters": parameters}
-    # The outputs that others read have their own packs, and a reused row keeps its packs.
-    key = f"{pipeline.stage_table[1].name}.inputs" if pipeline.is_shorthand else "the outputs that are read"
-    settings[key] = sorted(set(pipeline.list_read_outputs(pipeline.get_stage(stage))) - set(spec.publish))
+    if not can_repack:  # The outputs that others read have their own packs, which earlier builds kept.
+        key = (
+            f"{pipeline.stage_table[1].name}.inputs" if pipeline.is_shorthand else "the outputs that are read"
+        )
+        settings[key] = sorted(set(pipeline.list_read_outputs(pipeline.get_stage(stage))) - set(spec.publish))
     if pipeline.is_shorthand and spec.is_synthetic and stage == pipeline.stage_table[0].name:
         settings["parameters"] = parameters | dict.fromkeys(_SYNTHETIC_PATCH_PARAMETERS)
     return {

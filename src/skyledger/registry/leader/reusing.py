@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.formats.rows_header import decode_rows
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.codec import serialize_jobs
@@ -199,13 +200,26 @@ class Reuser:
             request = await self._file_checks.confirm_files(request, len(stage.external_inputs))
         jobs = campaign.remove_excluded_jobs(request.block, BitMap.deserialize(request.jobs))
         for start in range(0, len(jobs), MAX_MATCH_JOBS):
-            page = replace(request, jobs=serialize_jobs(jobs[start : start + MAX_MATCH_JOBS]))
-            for completion in await self._context.stores.match_block(page, shard):
-                result = await self._context.commit_entry(self._declare_schema(campaign, completion))
-                if result and result.status == CompletionStatus.EXCLUDED:
-                    raise RpcError(ErrorCode.REVOKED, "an operator excluded one of its jobs during the match")
+            page = jobs[start : start + MAX_MATCH_JOBS]
+            while page:
+                page = await self._commit_page(campaign, request, page, shard)
         jobs = campaign.select_needed_jobs(request.block, request.epoch, jobs)
         return next((obstacle for obstacle, stale_jobs in obstacles if jobs.intersect(stale_jobs)), "")
+
+    async def _commit_page(
+        self, campaign: SiteCampaign, request: MatchRequest, jobs: BitMap, shard: int
+    ) -> BitMap:
+        """Return the jobs for a further request: a store repacks a limited number of bytes in one."""
+        has_repacked = False
+        for completion in await self._context.stores.match_block(
+            replace(request, jobs=serialize_jobs(jobs)), shard
+        ):
+            result = await self._context.commit_entry(self._declare_schema(campaign, completion))
+            if result and result.status == CompletionStatus.EXCLUDED:
+                raise RpcError(ErrorCode.REVOKED, "an operator excluded one of its jobs during the match")
+            jobs -= BitMap.deserialize(completion.jobs)
+            has_repacked |= bool(decode_rows(completion.rows).records)
+        return jobs if has_repacked else BitMap()
 
     async def _confirm_records(
         self, campaign: SiteCampaign, request: MatchRequest, shard: int
