@@ -35,14 +35,14 @@ def list_parameters(cases):
     ]
 
 
-def build_stage(source, kind):
+def build_stage(source, kind, header):
     """Return the image stage and its files."""
     if kind == "function":
         body = textwrap.indent(f"{source[3:]}\nreturn {{'log': b''}}", "    ")
-        text = f"{PYTHON_HEADER}def run(job):\n{body}"
+        text = f"{header}def run(job):\n{body}"
         return StageSpec(("log",), function="software_case:run"), {"software_case.py": text}
     if source.startswith("py:"):
-        program, name, text = "{python}", "stage.py", PYTHON_HEADER + source[3:]
+        program, name, text = "{python}", "stage.py", header + source[3:]
     else:
         program, name, text = "bash", "stage.sh", source
     return StageSpec(("log",), command=(program, f"{{pipeline}}/{name}", "{detector}")), {name: text}
@@ -52,13 +52,13 @@ def build_stage(source, kind):
 def run_case(tmp_path, monkeypatch):
     """Return a function that runs a job, applies the case's change, and runs another job."""
 
-    def run(case, kind):
+    def run(case, kind, header=PYTHON_HEADER):
         async def run_jobs():
             async with site.start_worker(1):
                 await run_job(site, 0)
                 assert site.list_done_jobs() == [0], (site.get_failure_messages(), list_problems(site))
                 (first,) = list_records(site)
-                assert find_stale_fact(first, context) is None
+                assert header != PYTHON_HEADER or find_stale_fact(first, context) is None
                 write_files(tmp_path, change)
                 stale_fact = find_stale_fact(first, context)
                 await run_job(site, 1)
@@ -66,7 +66,7 @@ def run_case(tmp_path, monkeypatch):
                 return site, stale_fact
 
         source, files, change = case
-        stage, stage_files = build_stage(source, kind)
+        stage, stage_files = build_stage(source, kind, header)
         write_files(tmp_path, files)
         for name, text in stage_files.items():
             (directory / name).write_text(text)
@@ -117,3 +117,15 @@ def test_owner_only_file_of_the_pipeline_is_recorded_without_its_plain_digest(ru
     (record,) = set(list_records(site))
     assert site.list_done_jobs() == [0, 1]
     assert record.list_files()["{pipeline}/password"] != hashlib.sha256(b"hunter2").hexdigest()
+
+
+def test_log_handler_that_queries_the_size_of_a_shared_log_keeps_the_release(run_case):
+    header = (
+        f"{PYTHON_HEADER}import logging.handlers\n"
+        "logging.root.addHandler(logging.handlers.RotatingFileHandler(ROOT / 'jobs.log', maxBytes=10**8))\n"
+    )
+    case = "py:logging.error('a'); logging.error('b')", {"jobs.log": "earlier\n"}, {}
+    site, stale_fact = run_case(case, "function", header)
+    assert (site.list_done_jobs(), list_problems(site)) == ([0, 1], [])
+    assert list_conflicts(*list_records(site)) == []
+    assert "queried its size and wrote it" in str(stale_fact)

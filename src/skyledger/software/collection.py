@@ -36,6 +36,7 @@ class FactCollector:
         self._read_files: dict[str, HashedFile] = {}
         self._changed_names: set[str] = set()
         self._writable_paths: set[str] = set()  # Existing files that the attempt has opened for writing.
+        self._write_only_paths: set[str] = set()
         self._resized_paths: set[str] = set()
         self._linked_paths: set[str] = set()
         self._created_paths: set[str] = set()  # An existing file or link would have stayed as it was.
@@ -128,9 +129,11 @@ class FactCollector:
     def note_modified_directory(self, path: str) -> None:
         self._modified_directories.add(path)
 
-    def note_writable_path(self, path: str) -> None:
+    def note_writable_path(self, path: str, *, is_write_only: bool) -> None:
         if self.get_name(path):
             self._writable_paths.add(path)
+            if is_write_only:
+                self._write_only_paths.add(path)
 
     def note_linked_path(self, path: str) -> None:
         if self.get_name(path):
@@ -152,6 +155,9 @@ class FactCollector:
 
     def build_observation(self, ends_job: bool, open_paths: frozenset[str] | None) -> Observation:
         written_paths = self._selector.take_written_paths(ends_job)
+        self._writable_paths.update(self._selector.appended_paths.keys() & self._names.keys())
+        for path in () if ends_job else self._write_only_paths:
+            self._selector.appended_paths.add(path)
         for path in self._resized_paths.difference(self._writable_paths, written_paths):
             self.note_change(path)
         self._settle_database_logs()

@@ -27,6 +27,7 @@ class PathSelector:
         self.used_patterns: set[str] = set()  # The entries of `unchecked_inputs` that have omitted a fact.
         self.revisited_paths: set[str] = set()  # Written paths that the attempt has named again.
         self.own_links: dict[str, str] = {}  # Own paths that lead out of the pipeline, by their targets.
+        self.appended_paths = RecentSet[str](MAX_FACT_COUNT)  # Such as a log that an import has opened.
         self._context = context
         directories = _add_real_paths(private_directories)
         self._private_prefixes = tuple(path if path.endswith("-") else f"{path}/" for path in directories)

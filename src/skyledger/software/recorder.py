@@ -276,8 +276,8 @@ class Recorder:
             return (collector.note_created_path if is_created else collector.note_written_path)(path)
         else:
             if flags & os.O_ACCMODE != os.O_RDONLY:
-                collector.note_writable_path(path)
-                collector.note_writable_path(real_path)
+                for item in (path, real_path):
+                    collector.note_writable_path(item, is_write_only=flags & os.O_ACCMODE == os.O_WRONLY)
             if flags & os.O_ACCMODE != os.O_WRONLY:
                 self._add_contents(path, real_path, descriptor_path)
                 self._reader_pids.add(tracee.pid)
