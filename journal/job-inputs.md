@@ -49,7 +49,16 @@ One exposure block of about 300 jobs has 58,000 inputs. Its worker spends 0.4 s 
 An input's job number is its rank in its detector block, so the expansion projects all 0.9M images of the source blocks.
 
 I guessed that short leases made several workers repeat this, and sized exposure leases like patch leases. With 9,000 exposures on six workers, the stage took about 55 CPU-seconds either way, so that change was dropped.
-The manifests already have each row's exposure. A store could select rows by it and save the expansion, but that changes the protocol.
+
+In the year on 260 machines each site then spent about 50 s on this stage, 14% of its phase. A block of 300 exposures projected 8,000 to 15,000.
+
+| Option | CPU seconds for a wide block; for one job of it; for the deepest block | Verdict |
+| --- | --- | --- |
+| Job numbers from the plan | 0.8 to 2.5; the same; 6.0 | Still used by `verify`, reuse and `jobs run`, which must not trust a manifest or have none |
+| Blocks of 16 shards | Estimated at a sixth of the total | Not built. Leases shrink as a stage ends, and each would pay for a whole larger block |
+| The worker names images by exposure and detector, and the store finds them in the manifest's key columns | 0.03 to 0.16; 0.006; 2.9 | Chosen. The cost follows the lease, and not its block |
+
+These are seven blocks of the year's plan on one busy core. `verify` derives the numbers independently, so it would refuse a job that had read other rows.
 
 ## A burst of catalogs
 

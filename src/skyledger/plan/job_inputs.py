@@ -73,7 +73,7 @@ def compute_job_inputs(expander: "PlanExpander", block: int, source: str) -> Job
     if reader.has_patch and dimension is Dimension.DETECTOR:
         return _list_image_inputs(expander, block, source)
     if reader is Dimension.EXPOSURE and dimension is Dimension.DETECTOR:
-        return _list_exposure_images(expander, block, source)
+        return _list_exposure_inputs(expander, block, source)
     job_count, sources = graph.job_counts[block], _list_source_jobs(expander, block, source)
     if Dimension.SURVEY in (reader, dimension):
         offsets = np.arange(job_count + 1) * len(sources.job)
@@ -120,16 +120,25 @@ def _match_keys(expander: "PlanExpander", keys: JobKeys, sources: _SourceJobs) -
     return _build_inputs(sources, offsets, expand_ranges(starts, stops - starts)[1])
 
 
-def _list_exposure_images(expander: "PlanExpander", block: int, source: str) -> JobInputs:
-    plan, graph, detector_count = expander.plan, expander.plan.graph, expander.plan.camera.detector_count
+def list_exposure_images(
+    expander: "PlanExpander", block: int, jobs: IntArray
+) -> tuple[JobKeys, NDArray[np.int64]]:
+    """Return the images of an exposure block's ascending `jobs`, and the offset at which each job's begin."""
+    plan = expander.plan
+    first_rows = np.asarray(expander.expand_jobs(block).exposure_index)[jobs]
+    rows = np.flatnonzero(plan.exposure_blocks == plan.graph.get_offset(block)).astype(np.int32)
+    rows = rows[np.isin(plan.exposures.first_rows[rows], first_rows)]
+    positions, detectors = plan.exposures.list_images(rows, plan.camera.detector_count)
+    offsets = np.append(positions.searchsorted(rows.searchsorted(first_rows)), len(positions))
+    return JobKeys(len(positions), rows[positions], detectors), offsets
+
+
+def _list_exposure_inputs(expander: "PlanExpander", block: int, source: str) -> JobInputs:
+    plan, graph = expander.plan, expander.plan.graph
     rows = np.flatnonzero(plan.exposure_blocks == graph.get_offset(block)).astype(np.int32)
     blocks, jobs = locate_exposure_images(plan, rows, graph.list_source_blocks(block, graph.stages[0].name))
     blocks += graph.stage_blocks[source].start - graph.shard_count
-    positions, detectors = plan.exposures.list_images(rows, detector_count)
-    keys = JobKeys(len(jobs), rows[positions], detectors)
-    offsets = np.append(
-        positions.searchsorted(np.flatnonzero(plan.exposures.first_rows[rows] == rows)), len(jobs)
-    )
+    keys, offsets = list_exposure_images(expander, block, np.arange(graph.job_counts[block]))
     return JobInputs(blocks, jobs, keys, offsets, np.arange(len(jobs), dtype=np.int32))
 
 

@@ -69,6 +69,9 @@ class LocationsRequest(Message, frozen=True):
     manifest: FileRef
     names: tuple[str, ...]
     jobs: bytes  # Little-endian uint32, in the order of the reply.
+    # With these, `jobs` are indexes into `exposure_ids`, and the manifest's key columns give the jobs.
+    exposure_ids: list[int | str] = []
+    detectors: bytes = b""  # Little-endian int16, parallel to `jobs`.
 
 
 class LocationsReply(Message, frozen=True):

@@ -2,13 +2,15 @@
 
 import asyncio
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from cachetools import LRUCache
 
-from skyledger.formats.locations import encode_locations
-from skyledger.formats.manifest import OutputLocations, read_output_locations
+from skyledger.formats.locations import ImageIndex, ImageKeys, encode_locations
+from skyledger.formats.manifest import Manifest, OutputLocations
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsReply, LocationsRequest
 from skyledger.store.client import StoreClient
@@ -17,37 +19,52 @@ from skyledger.store.concurrency import SingleFlight
 MAX_CACHED_LOCATIONS = 1_000_000  # About 50 MB.
 MAX_CONCURRENT_READS = 4
 
-_Key = tuple[FileRef, tuple[str, ...]]
+_Key = tuple[FileRef, tuple[str, ...], bool]
+
+
+class _Columns(NamedTuple):
+    locations: OutputLocations
+    images: ImageIndex | None
+
+    def count_locations(self) -> int:
+        return len(self.locations.is_excluded) * len(self.locations.outputs)
 
 
 class LocationServer:
     def __init__(self, tasks: asyncio.TaskGroup, client: StoreClient) -> None:
         self._client = client
-        self._reads: SingleFlight[OutputLocations] = SingleFlight(tasks)
+        self._reads: SingleFlight[_Columns] = SingleFlight(tasks)
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
-        self._cache: LRUCache[_Key, OutputLocations] = LRUCache(
+        self._cache: LRUCache[_Key, _Columns] = LRUCache(
             MAX_CACHED_LOCATIONS,
-            lambda item: min(len(item.is_excluded) * len(item.outputs), MAX_CACHED_LOCATIONS),
+            lambda item: min(item.count_locations(), MAX_CACHED_LOCATIONS),
         )
 
     async def read_locations(self, _caller: Identity, request: LocationsRequest) -> LocationsReply:
-        key = (request.manifest, request.names)
+        key = (request.manifest, request.names, bool(request.exposure_ids))
         try:
-            jobs = np.frombuffer(request.jobs, "<u4")
+            jobs: IntArray = np.frombuffer(request.jobs, "<u4")
             if (count := len(jobs) * len(request.names)) > MAX_REQUEST_LOCATIONS:
                 raise ValueError(f"{count} locations exceed a request's limit of {MAX_REQUEST_LOCATIONS}")
-            locations = self._cache.get(key) or await self._reads.share_call(
+            locations, images = self._cache.get(key) or await self._reads.share_call(
                 key, partial(self._load_manifest, *key)
             )
+            if images:
+                jobs = images.find_jobs(request.exposure_ids, jobs, np.frombuffer(request.detectors, "<i2"))
             return encode_locations(locations, jobs)
         except (LookupError, ValueError) as error:
             raise RpcError(
                 ErrorCode.INVALID, f"cannot read locations from {request.manifest}: {error}"
             ) from error
 
-    async def _load_manifest(self, manifest: FileRef, names: tuple[str, ...]) -> OutputLocations:
+    async def _load_manifest(self, manifest: FileRef, names: tuple[str, ...], with_keys: bool) -> _Columns:
+        def read_columns(contents: bytes) -> _Columns:
+            file = Manifest(contents)
+            images = ImageIndex(ImageKeys(*file.read_image_keys())) if with_keys else None
+            return _Columns(file.read_locations(names), images)
+
         async with self._read_slots:
             contents = await self._client.read_file(manifest)
-            locations = await asyncio.to_thread(read_output_locations, contents, names)
-        self._cache[manifest, names] = locations
-        return locations
+            columns = await asyncio.to_thread(read_columns, contents)
+        self._cache[manifest, names, with_keys] = columns
+        return columns

@@ -15,6 +15,7 @@ from skyledger.client.lookup import JobRef
 from skyledger.client.operator import OperatorClient
 from skyledger.client.outputs import read_job_records
 from skyledger.formats.digests import DIGEST_DTYPE
+from skyledger.formats.locations import ImageKeys
 from skyledger.formats.manifest import OutputColumns, OutputLocations
 from skyledger.pipeline.loader import FunctionStage, Pipeline, Stage
 from skyledger.plan.arrays import IntArray
@@ -82,7 +83,7 @@ async def run_job(
     lease = LeaseState(grant, expander.plan.graph.get_stage(job.block), pipeline.spec, 0.0)
     read_ranges = partial(_read_ranges, source)
     shared_inputs = SharedInputs(read_ranges, FetchMeter())
-    preparer = LeasePreparer(expander, site, partial(_locate_inputs, source), shared_inputs)
+    preparer = LeasePreparer(expander, site, partial(_locate_inputs, source, expander), shared_inputs)
     try:
         batch, inputs, exclusions = await preparer.prepare_batch(lease)
     except UnreadableInputError as error:
@@ -112,9 +113,17 @@ async def _read_ranges(source: ClusterInputs | None, ranges: list[tuple[FileRef,
 
 
 async def _locate_inputs(
-    source: ClusterInputs | None, lease: LeaseState, names: tuple[str, ...], blocks: IntArray, jobs: IntArray
+    source: ClusterInputs | None,
+    expander: PlanExpander,
+    lease: LeaseState,
+    names: tuple[str, ...],
+    blocks: IntArray,
+    jobs: IntArray | ImageKeys,
 ) -> OutputLocations:
     assert source is not None
+    if isinstance(jobs, ImageKeys):  # An unsealed block has no manifest in which to look up a key.
+        inputs = expander.expand_inputs(lease.grant.block, expander.plan.graph.get_stage_name(blocks.item(0)))
+        jobs = inputs.job[inputs.get_rows(lease.jobs.item(0))]
     records = await read_job_records(*source, list(map(JobRef, blocks.tolist(), jobs.tolist())))
     pack_indexes: dict[FileRef, int] = {}
     outputs = {}

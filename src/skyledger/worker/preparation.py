@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.digests import Digests, combine_input_digests, compute_input_digests
+from skyledger.formats.locations import ImageKeys
 from skyledger.formats.manifest import OutputLocations
 from skyledger.pipeline.catalog_types import build_catalog_schema
 from skyledger.pipeline.inputs import BatchInputs, InputTable, SourceInputs
@@ -16,6 +17,8 @@ from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.planned_jobs import build_planned_batch
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.job_inputs import list_exposure_images
+from skyledger.plan.job_keys import JobKeys
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stages import Dimension
 from skyledger.worker.leases import LeaseState
@@ -25,7 +28,9 @@ from skyledger.worker.staging import LocatedSource
 MAX_CONCURRENT_LOCATED_LEASES = 4
 
 # Takes the names of a source stage's outputs, and the block and the job of each row to locate.
-InputLocator = Callable[[LeaseState, tuple[str, ...], IntArray, IntArray], Awaitable[OutputLocations]]
+InputLocator = Callable[
+    [LeaseState, tuple[str, ...], IntArray, IntArray | ImageKeys], Awaitable[OutputLocations]
+]
 
 
 class PreparedLease(NamedTuple):
@@ -39,7 +44,7 @@ class _SourceGraph(NamedTuple):
 
     table: InputTable  # Without `columns` yet.
     blocks: IntArray
-    jobs: IntArray
+    jobs: IntArray | ImageKeys
     offsets: IntArray
     edges: IntArray
 
@@ -97,6 +102,9 @@ class LeasePreparer:
         return await asyncio.to_thread(_describe_source, graph, locations)
 
     def _select_inputs(self, lease: LeaseState, stage: str) -> _SourceGraph:
+        dimensions = lease.stage.dimension, self._plan.graph.stages_by_name[stage].dimension
+        if dimensions == (Dimension.EXPOSURE, Dimension.DETECTOR):
+            return self._select_exposure_images(lease, stage)
         inputs = self._expander.expand_inputs(lease.grant.block, stage)
         starts, stops = inputs.offsets[lease.jobs], inputs.offsets[lease.jobs + 1]
         edges = np.concatenate([inputs.rows[start:stop] for start, stop in zip(starts, stops, strict=True)])
@@ -104,9 +112,25 @@ class LeasePreparer:
         is_read[edges] = True
         new_indexes = is_read.cumsum(dtype=np.int32) - 1
         rows, offsets = np.flatnonzero(is_read), np.append(0, (stops - starts).cumsum())
-        keys = inputs.keys.select_rows(rows).describe_keys(self._plan)
+        table = self._build_table(lease, stage, inputs.keys.select_rows(rows))
+        blocks = inputs.block[rows].astype(np.int64)
+        return _SourceGraph(table, blocks, inputs.job[rows], offsets, new_indexes.take(edges))
+
+    def _select_exposure_images(self, lease: LeaseState, stage: str) -> _SourceGraph:
+        """Name the jobs by key, since their numbers depend on all nearby images (journal/job-inputs.md)."""
+        graph = self._plan.graph
+        images, offsets = list_exposure_images(self._expander, lease.grant.block, lease.jobs)
+        table = self._build_table(lease, stage, images)
+        exposure_index, detector = np.asarray(images.exposure_index), np.asarray(images.detector)
+        blocks = self._expander.find_image_blocks(exposure_index, detector).astype(np.int64)
+        blocks += graph.stage_blocks[stage].start - graph.shard_count
+        keys = ImageKeys(np.asarray(table.exposure_id), np.asarray(table.detector))
+        return _SourceGraph(table, blocks, keys, offsets, np.arange(len(images), dtype=np.int32))
+
+    def _build_table(self, lease: LeaseState, stage: str, source_keys: JobKeys) -> InputTable:
+        keys = source_keys.describe_keys(self._plan)
         has_catalog = self._plan.graph.stages_by_name[stage].has_catalog
-        table = InputTable(
+        return InputTable(
             keys.get("exposure_id"),
             keys.get("detector"),
             keys.get("band"),
@@ -116,8 +140,6 @@ class LeasePreparer:
             stage,
             {CATALOG_OUTPUT: build_catalog_schema(lease.pipeline.catalog_stage)} if has_catalog else {},
         )
-        blocks = inputs.block[rows].astype(np.int64)
-        return _SourceGraph(table, blocks, inputs.job[rows], offsets, new_indexes.take(edges))
 
     def _describe_lease(self, lease: LeaseState, sources: list[_Source]) -> PreparedLease:
         grant, is_shorthand = lease.grant, lease.pipeline.is_shorthand
