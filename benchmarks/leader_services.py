@@ -190,7 +190,8 @@ class Model:
                 Completion(campaign.name, block, 1, jobs, hash_manifests(inputs), 0, [], b"")
             )
 
-        while (scheduler := services.dispatcher.scheduler) is None or scheduler.queue.is_rebuilding:
+        name = services.context.machine.latest_campaign.name
+        while (scheduler := services.dispatcher.get_scheduler(name)) is None or scheduler.queue.is_rebuilding:
             await asyncio.sleep(0.1)
         context, campaign = services.context, scheduler.campaign
         jobs_per_s = self._options.jobs_per_s * self._shares[context.site]

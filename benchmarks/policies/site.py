@@ -44,7 +44,7 @@ class Site:
         self.slots = Slots(self.campaign, slot_count, model.draw_durations)
         self._machine.observers.append(lambda entry: self.slots.scheduler.observe_entry(entry, 0.0))
         self._planner = CheckpointPlanner(self.campaign, model.store_counts)
-        self._reassignment = reassignment.ReassignmentMachine(self._machine)
+        self._reassignment = reassignment.ReassignmentMachine(self._machine, self.campaign)
         self.downloads: dict[tuple[int, int, bool], Download] = {}  # By block, epoch and `is_input`.
         self._inputs_sequence, self._missing_inputs = -1, BitMap()
         self._proposals: set[type] = set()
@@ -191,7 +191,7 @@ class Site:
                     self.slots.scheduler.queue.withhold_blocks(blocks)
                 case PendingReassignment():
                     self._apply_entry(instruction)
-                    self._handle_event(reassignment.MovesCommitted(self.campaign.name))
+                    self._handle_event(reassignment.MovesCommitted())
                 case _:
                     self._propose_command(instruction)
 

@@ -52,7 +52,7 @@ def test_changed_section_is_refused_by_name(tmp_path, monkeypatch, capsys, old, 
         (tmp_path / name).write_text(text)
     config, client = load_campaign(tmp_path / "campaign.toml"), AsyncMock()
     spec = SimpleNamespace(plan=None, reuse=None, shares=config.shares, policy=config.policy.build_spec())
-    spec.succession_keys = SuccessionKeys(None, ())
+    spec.succession_keys, spec.share = SuccessionKeys(None, ()), config.share
     client.get_records.return_value.spec = spec
     client.stores.read_file.return_value = encode_plan(build_plan(config))
     monkeypatch.setattr(connection, "open_operator", lambda *_: contextlib.nullcontext(client))

@@ -16,6 +16,7 @@ from tests.simulation.scripting import start_campaign
 from tests.simulation.settings import SITES, Settings
 from tests.simulation.successors import build_variant_plan, submit_plan
 
+CONCURRENT_NAMES = ("dr4", "trial-1", "trial-2")
 FAILURE_CAUSE = '<img src="data:," alt="markup"> & no flat field'
 
 
@@ -25,7 +26,7 @@ def create_poller(cluster, site):
 
 @pytest.fixture(scope="session")
 def snapshots():
-    """The pollers' views and maps at stages of two simulations."""
+    """The pollers' views and maps at stages of three simulations."""
     snapshots = {}
 
     async def record_snapshot(cluster, name, poller, predicate):
@@ -98,6 +99,22 @@ def snapshots():
         for task in tasks:
             task.cancel()
 
+    async def run_concurrent_campaigns(cluster):
+        task = asyncio.create_task((lyra := create_poller(cluster, "lyra")).run())
+        for name in CONCURRENT_NAMES:
+            cluster.concurrent_settings[name] = cluster.settings
+            await cluster.submit_campaign(name)
+        await cluster.operators["lyra"].commit_action("trial-1", control.Pause())
+        await asyncio.sleep(3)
+        for name in CONCURRENT_NAMES:
+            poller = lyra.select_poller(name)
+            await record_snapshot(cluster, name, poller, lambda view, poller=poller: poller.sky_map)
+        task.cancel()
+
+    run_cluster(
+        run_concurrent_campaigns,
+        Settings(shares=(1,) * 10, store_count=2, worker_count=1, pipeline={"job_seconds": 2.0}),
+    )
     failing_jobs = {(exposure, 0): FAILURE_CAUSE for exposure in range(0, 24, 4)}
     policy = Policy(fence_after_s=5.0, reassign="all", max_attempts=1)
     run_cluster(

@@ -50,6 +50,7 @@ def test_rules_fire_for_faults_and_only_for_them(snapshots, tmp_path):
         build_test_case(scrape_metrics("idle") | {series: value}, [alert])
         for series, value, alert in (
             (SCRAPE_SERIES, 0, ("DashboardDown", "")),
+            ('skyledger_open_campaign_critical_problems{campaign="dr1"}', 1, ("CampaignProblem", "")),
             ("skyledger_view_stale", 1, ("NoLedgerQuorum", "")),
             ('skyledger_site_report_age_seconds{site="northmoor"}', 90, ("SiteSilent", "")),
             ('skyledger_problems_by_kind{kind="link",severity="warning"}', 1, ("Warning", "link")),

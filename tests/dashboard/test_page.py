@@ -11,7 +11,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from skyledger.dashboard.server import build_application
 from skyledger.net.http import create_listeners, open_http_server
-from tests.dashboard.conftest import FAILURE_CAUSE
+from tests.dashboard.conftest import CONCURRENT_NAMES, FAILURE_CAUSE
 from tests.net.http_thread import serve_in_thread
 
 CHROMIUM_PATH = shutil.which("chromium")
@@ -33,6 +33,7 @@ def check_idle_page(page):
     expect(page.locator("#sites section")).to_have_count(3)
     expect(page.locator("#next-step code")).to_have_text("skyledger submit campaign.toml")
     expect(page.locator("#sky")).to_be_hidden()
+    expect(page.locator("#open-campaigns")).to_be_hidden()
 
 
 def check_stale_page(page):
@@ -150,6 +151,28 @@ def test_page_follows_the_cluster_without_a_reload_at_phone_width(page, snapshot
     )
     expect(page.locator("#state")).to_have_text("state unknown")
     expect(page.locator("#registry")).to_be_empty()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("width", [360, 1400])
+def test_page_of_ten_sites_lists_the_open_campaigns_and_links_to_each(page, snapshots, width):
+    page.set_viewport_size({"width": width, "height": 900})
+    poller = SimpleNamespace(**vars(snapshots["trial-2"]), select_poller=snapshots.__getitem__)
+    with serve_in_thread(
+        open_http_server(build_application(poller), *create_listeners("127.0.0.1", 0, 1))
+    ) as url:
+        page.goto(url)
+        expect(page.locator("#campaign")).to_have_text("trial-2")
+        expect(page.locator("#campaigns td:first-child")).to_have_text(list(CONCURRENT_NAMES))
+        expect(page.locator("#campaigns td:nth-child(2)")).to_have_text(["running", "paused", "running"])
+        page.get_by_role("link", name="trial-1").click()
+        expect(page.locator("#campaign")).to_have_text("trial-1")
+        expect(page.locator("#state .badge").first).to_have_text("paused")
+        expect(page.locator("#next-step code")).to_have_text("skyledger resume --campaign trial-1")
+        expect(page.locator("#sites section")).to_have_count(10)
+        expect(page.locator("#shards path").first).to_be_visible()
+        assert list_clipped_elements(page) == []
+        assert 'skyledger_open_campaign_share{campaign="dr4"} 1' in page.request.get(f"{url}metrics").text()
 
 
 @pytest.mark.slow

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from skyledger.formats.manifest import Manifest
-from skyledger.protocol.work import REPORT_WORK, Completion, CompletionResult, Lease, ReusedRows
+from skyledger.protocol.work import REPORT_WORK, Completion, CompletionResult, PollReply, ReusedRows
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from tests.history.checker.rows import fingerprint_manifest_row
@@ -24,11 +24,12 @@ from tests.history.recorder import Recorder, create_site_recorder, describe_comp
 def install_grant_recorder(recorder: Recorder) -> None:
     answer_poll = DispatchMachine._answer_poll
 
-    def answer_recorded_poll(machine: DispatchMachine, *arguments: object) -> list[Lease]:
-        if leases := answer_poll(machine, *arguments):
-            lease_ids = [lease.lease_id for lease in leases]
+    def answer_recorded_poll(machine: DispatchMachine, *arguments: object) -> PollReply | None:
+        reply = answer_poll(machine, *arguments)
+        parts = (reply, *reply.others) if reply else ()
+        if lease_ids := [lease.lease_id for part in parts for lease in part.leases]:
             recorder.append_event("grant", site=machine._registry.site, lease_ids=lease_ids)
-        return leases
+        return reply
 
     DispatchMachine._answer_poll = answer_recorded_poll
 

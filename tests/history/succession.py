@@ -36,9 +36,8 @@ class SuccessionRun(ScenarioRun):
         await self._submit_file(self._first_path)
 
     async def _publish_release(self) -> None:
-        await asyncio.gather(  # Both commands must be refused.
-            self._draw_runner().run_action("cancel"),
-            self._draw_runner().run_command("submit", self._second_path),
+        await asyncio.gather(
+            self._draw_runner().run_action("cancel"),  # It must be refused.
             asyncio.sleep(self._cancel_after_s),
         )
         while await self._draw_runner().run_action("cancel", f"--campaign={CANCELLED_CAMPAIGN}"):

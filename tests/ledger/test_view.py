@@ -87,13 +87,15 @@ def test_fence_preview_counts_the_done_jobs_that_are_not_accepted():
         done_blocks=((I0, 1, 100), (I1, 1, 60)),
         capacity=Capacity(job_seconds={"image": 120.0}),
     )
-    cost = estimate_fence_cost(ledger.campaign, report, build_status(ledger, age_s=9.0).sites)
+    cost = estimate_fence_cost(ledger.machine.ledger, report, build_status(ledger, age_s=9.0).sites)
     assert cost == FenceCost(4, 128, 60, 2.0, unrunnable_job_count=0, report_age_s=9.0)
 
 
 def test_fence_preview_without_a_report_has_an_unknown_loss():
     ledger = LedgerHarness()
-    cost = estimate_fence_cost(ledger.campaign, SiteReport(NORTHMOOR), build_status(ledger, age_s=9.0).sites)
+    cost = estimate_fence_cost(
+        ledger.machine.ledger, SiteReport(NORTHMOOR), build_status(ledger, age_s=9.0).sites
+    )
     assert cost == FenceCost(5, 228, None, None, unrunnable_job_count=0, report_age_s=9.0)
 
 

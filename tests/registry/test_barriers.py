@@ -72,7 +72,7 @@ def test_barrier_input_is_fetched_without_its_input_packs():
     )
     accept_stages(site, "calibrate", "summarize")
     seals = [site.campaign.ledger.records[block].seal for block in BLOCKS["summarize"]]
-    assert receiver.list_missing_inputs() == [seal.manifest for seal in seals]
+    assert receiver.list_missing_inputs(site.campaign.name) == [seal.manifest for seal in seals]
     for seal in seals:
         assert site.poll_work("a", 1000) == [] and site.scheduler.queue.is_waiting_for_inputs()
         site.apply_entry(Receipt(seal, NORTHMOOR, has_inputs=False))

@@ -89,8 +89,8 @@ def test_first_scan_of_a_term_has_a_bounded_cost(monkeypatch, is_cancelled):
         if is_cancelled:
             ledger.commit_action(Cancel())
         receiver = build_receiver(SiteHarness(ledger, WESTHAVEN))
-        line_count = count_executed_lines(receiver.list_missing_inputs)
-        while (manifests := receiver.list_missing_inputs()) is None:
+        line_count = count_executed_lines(lambda: receiver.list_missing_inputs(CAMPAIGN))
+        while (manifests := receiver.list_missing_inputs(CAMPAIGN)) is None:
             pass
         assert manifests == ([] if is_cancelled else [seal.manifest for seal in seals])
         return line_count

@@ -25,7 +25,7 @@ class Leader:
         for name in registered_front_ends:
             self.site.apply_entry(WorkerChange(name, is_present=True))
         self.machine = DispatchMachine(self.site.machine, itertools.count(100), 0.0)
-        self.machine.follow_campaign()
+        self.machine.follow_campaigns()
 
     def build_poll(self, worker, sequence, leases=(), status=WorkerStatus.WAITING, first_sequence=None):
         empty, version = BitMap().serialize(), self.site.campaign.ledger.pipeline.version
@@ -110,7 +110,7 @@ def test_only_a_late_worker_keeps_its_job(status, is_released):
     running = leader.send_batch(leader.build_poll("w", 1))["w"]
     leader.send_batch(leader.build_poll("w", 2, running))
     leader.send_batch(leader.build_poll("w", 2, running, status))
-    assert leader.machine.leases.worker_count == 0
+    assert leader.machine.campaigns[CAMPAIGN].leases.worker_count == 0
     leader.machine.handle_tick(TIMEOUT_S, can_checkpoint=True)
     granted = leader.send_batch(leader.build_poll("other", 1))["other"]
     assert (list_jobs(granted) == list_jobs(running)) is is_released
@@ -121,7 +121,10 @@ def test_the_timeout_of_a_previous_front_end_is_ignored():
     running = leader.send_batch(leader.build_poll("w", 1))["w"]
     leader.send_batch(leader.build_poll("w", 3, running), front_end="b")
     leader.send_batch(leader.build_poll("w", 2, running, WorkerStatus.LOST))
-    assert (leader.machine.leases.worker_count, leader.machine.leases.job_count) == (1, 1)
+    assert (
+        leader.machine.campaigns[CAMPAIGN].leases.worker_count,
+        leader.machine.campaigns[CAMPAIGN].leases.job_count,
+    ) == (1, 1)
 
 
 def test_a_tick_reviews_a_bounded_number_of_workers():
@@ -129,10 +132,13 @@ def test_a_tick_reviews_a_bounded_number_of_workers():
     leader.send_batch(*(leader.build_poll(f"w{index}", 1) for index in range(2 * REVIEWS_PER_TICK)))
     for expected_count in (REVIEWS_PER_TICK, 0):  # The front end has timed out.
         leader.machine.handle_tick(TIMEOUT_S + 1, can_checkpoint=True)
-        assert leader.machine.leases.worker_count == expected_count + REVIEWS_PER_TICK - OFFERS_PER_STEP
+        assert (
+            leader.machine.campaigns[CAMPAIGN].leases.worker_count
+            == expected_count + REVIEWS_PER_TICK - OFFERS_PER_STEP
+        )
         while leader.machine.has_offers:
             leader.machine.offer_work(TIMEOUT_S + 1)
-        assert leader.machine.leases.worker_count == expected_count
+        assert leader.machine.campaigns[CAMPAIGN].leases.worker_count == expected_count
 
 
 @pytest.mark.parametrize(("new_worker", "is_released"), [("w.2", True), ("other.2", False)])
@@ -141,7 +147,7 @@ def test_a_late_worker_that_has_restarted_gets_no_grace_period(new_worker, is_re
     running = leader.send_batch(leader.build_poll("w.1", 1))["w.1"]
     leader.send_batch(leader.build_poll("w.1", 2, running), leader.build_poll(new_worker, 1))
     leader.send_batch(leader.build_poll("w.1", 2, running, WorkerStatus.LATE))
-    assert ("w.1" not in leader.machine.leases.workers) == is_released
+    assert ("w.1" not in leader.machine.campaigns[CAMPAIGN].leases.workers) == is_released
 
 
 def test_a_new_session_gets_no_reply_to_a_poll_that_it_has_not_sent():
@@ -153,7 +159,7 @@ def test_a_new_session_gets_no_reply_to_a_poll_that_it_has_not_sent():
     leader.machine.offer_work(0.0)
     assert leader.send_batch(session=2, is_first=False) == {}
     assert list(leader.send_batch(leader.build_poll("w", 1), session=2, is_first=False)) == ["w"]
-    assert leader.machine.leases.job_count == 1
+    assert leader.machine.campaigns[CAMPAIGN].leases.job_count == 1
 
 
 @pytest.mark.parametrize(("restarted_stores", "expected_s"), [("a", 61), ("ab", 10), ("abc", 10)])
@@ -186,9 +192,11 @@ def test_a_job_stays_leased_until_its_last_lease_ends():
     for index, name in enumerate(names):
         leader.send_batch(leader.build_poll(name, 2, [replace(lease, lease_id=lease.lease_id - index)]))
     for name in names:
-        assert leader.machine.leases.find_leased_jobs(lease.block, lease.epoch) == BitMap(decode_jobs(lease))
+        assert leader.machine.campaigns[CAMPAIGN].leases.find_leased_jobs(lease.block, lease.epoch) == BitMap(
+            decode_jobs(lease)
+        )
         leader.send_batch(leader.build_poll(name, 3, status=WorkerStatus.ANSWERED))
-    assert not leader.machine.leases.find_leased_jobs(lease.block, lease.epoch)
+    assert not leader.machine.campaigns[CAMPAIGN].leases.find_leased_jobs(lease.block, lease.epoch)
 
 
 def test_site_leases_nothing_from_the_entry_that_fences_it_until_it_is_resumed():
@@ -208,6 +216,6 @@ def test_drained_site_leases_nothing_until_its_surplus_blocks_are_withheld():
     leader.site.ledger.commit_action(DrainSite(NORTHMOOR), NORTHMOOR)
     leader.site.copy_ledger()
     assert leader.send_batch(leader.build_poll("w", 1)) == {}
-    leader.machine.withhold_blocks(frozenset(range(5)) - {I1})
+    leader.machine.withhold_blocks(CAMPAIGN, frozenset(range(5)) - {I1})
     leader.machine.offer_work(0.0)
     assert {lease.block for lease in leader.send_batch()["w"]} == {I1}

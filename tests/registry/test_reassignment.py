@@ -50,7 +50,7 @@ class ReassigningSite(SiteHarness):
 
     def __init__(self, owner=NORTHMOOR, graph=GRAPH):
         super().__init__(LedgerHarness([owner] * 5, graph, fence_after_s=100, reassign="all"))
-        self.reassigner = ReassignmentMachine(self.machine)
+        self.reassigner = ReassignmentMachine(self.machine, self.campaign)
         self.peer_worker_sizes, self.peer_capacity = (), LARGE
 
     def observe_sites(self, now, capacity=LARGE, is_ledger_fresh=True, **silent_seconds):
@@ -152,7 +152,7 @@ def test_rebalancing_withholds_then_commits_then_proposes(is_job_done_first):
         site.complete_jobs(list_blocks(entry)[-1], [0])
     site.apply_entry(entry)
     expected = [] if is_job_done_first else [Reassign(CAMPAIGN, MoveReason.REBALANCE, NORTHMOOR, entry.moves)]
-    assert site.reassigner.handle_event(MovesCommitted(CAMPAIGN), 0) == expected
+    assert site.reassigner.handle_event(MovesCommitted(), 0) == expected
 
 
 def test_shard_is_not_rebalanced_until_an_input_has_reused_nothing(monkeypatch):
@@ -280,7 +280,7 @@ def test_oversized_block_with_a_done_job_stays_for_the_whole_stall_timeout():
     entry = site.observe_sites(31, NO_REBALANCING)
     assert list_blocks(entry) == [P0, I0, BORDER]
     site.apply_entry(entry)
-    (command,) = site.reassigner.handle_event(MovesCommitted(CAMPAIGN), 31)
+    (command,) = site.reassigner.handle_event(MovesCommitted(), 31)
     assert command.reason == MoveReason.STALL
     site.ledger.apply_command(NORTHMOOR, command)
     assert [site.observe_sites(now, NO_REBALANCING) for now in (32, 200)] == [None, None]
@@ -294,7 +294,7 @@ def test_move_of_unstarted_oversized_blocks_is_void_if_a_job_is_done_first():
     assert isinstance(entry, PendingReassignment)
     site.complete_jobs(I0, [0])
     site.apply_entry(entry)
-    assert site.reassigner.handle_event(MovesCommitted(CAMPAIGN), 31) == []
+    assert site.reassigner.handle_event(MovesCommitted(), 31) == []
 
 
 @pytest.mark.parametrize("is_ledger_fresh", [False, True])

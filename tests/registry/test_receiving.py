@@ -75,7 +75,7 @@ def test_cancellation_empties_the_queue_of_missing_inputs():
     )
     site.ledger.accept_blocks(NORTHMOOR, build_seal(BORDER))
     site.copy_ledger()
-    assert receiver.list_missing_inputs() == [build_seal(BORDER).manifest]
+    assert receiver.list_missing_inputs(site.campaign.name) == [build_seal(BORDER).manifest]
     site.ledger.commit_action(Cancel())
     site.copy_ledger()
-    assert receiver.list_missing_inputs() == []
+    assert receiver.list_missing_inputs(site.campaign.name) == []

@@ -4,6 +4,7 @@ import pytest
 
 from skyledger.protocol.ledger import Receipt
 from skyledger.protocol.records import MoveReason
+from skyledger.registry.scheduling.reassignment import ReassignmentMachine
 from tests.ledger.fixtures import BORDER, I0, I1, LYRA, NORTHMOOR, P0, P1, LedgerHarness, build_seal
 from tests.registry.fixtures import SiteHarness
 from tests.registry.test_reassignment import NO_REBALANCING, ReassigningSite, list_blocks
@@ -32,6 +33,7 @@ def test_readers_of_a_manifest_that_was_not_accepted_run_again(is_restored):
     site.copy_ledger()
     site.machine.restore(site.machine.take_snapshot())
     site.elect_leader()
+    site.reassigner = ReassignmentMachine(site.machine, site.campaign)
     if is_restored:
         command = site.observe_sites(0, NO_REBALANCING)
         assert (command.reason, list_blocks(command)) == (MoveReason.LOSS, [P0, P1])

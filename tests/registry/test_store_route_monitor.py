@@ -26,5 +26,5 @@ def test_site_lacks_a_route_only_if_no_store_has_one(last_result, expected):
     sources, context = [], mock.MagicMock(site="a", other_sites=["b", "c"])
     context.cluster.sites, context.network.call = "abc", probe_stores
     context.cluster.list_nodes = lambda site, _role: [f"{site}-{index}" for index in range(14)]
-    context.machine.latest_campaign.ledger = mock.Mock(is_complete=False, is_closed=False)
+    context.machine.ledger.list_open_campaigns.return_value = [mock.Mock(is_complete=False)]
     run_simulation(run_rounds())

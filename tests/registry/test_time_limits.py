@@ -2,7 +2,7 @@
 
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.resources import Resources
-from tests.ledger.fixtures import BORDER, I0, I1, LYRA, P1
+from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, P1
 from tests.registry import test_reassignment
 from tests.registry.fixtures import SiteHarness
 from tests.registry.test_dispatch import Leader
@@ -60,9 +60,9 @@ def test_an_interrupted_job_needs_more_time_and_finally_another_site():
 def test_a_released_job_goes_to_the_youngest_idle_worker():
     leader = Leader()
     leave_one_job(leader.site)
-    leader.machine.scheduler.queue.withhold_blocks(frozenset([I1]))
+    leader.machine.campaigns[CAMPAIGN].scheduler.queue.withhold_blocks(frozenset([I1]))
     assert leader.send_batch(*(leader.build_poll(name, 1) for name in ("old", "middle", "young"))) == {}
-    leader.machine.scheduler.queue.withhold_blocks(frozenset())
+    leader.machine.campaigns[CAMPAIGN].scheduler.queue.withhold_blocks(frozenset())
     leader.machine.offer_work(0.0)
     assert list(leader.send_batch()) == ["young"]
 

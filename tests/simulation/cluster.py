@@ -18,10 +18,11 @@ from skyledger.config.cluster import Role
 from skyledger.net.leader import RETRYABLE_CODES
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.plan import Plan
 from skyledger.protocol.control import ApproveStage
 from skyledger.protocol.operator import GET_STATUS, Status
 from skyledger.protocol.records import MoveReason, Release
-from skyledger.protocol.work import Lease
+from skyledger.protocol.work import PollReply
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
@@ -77,6 +78,7 @@ class SimulatedCluster:
         plan = build_small_plan(settings.plan_seed, settings.exposure_count, settings.stage_graph)
         self.plan = restrict_plan(plan, settings.site_sets)
         self.has_one_plan = True  # Otherwise `plan` is that of the latest campaign.
+        self.concurrent_settings: dict[str, Settings] = {}  # By name: the campaigns beside `campaign` (R26).
         self.monitor = Monitor(self.config)
         self.monitor.view.measure_clock_advance = self._measure_clock_advance
         self.pipeline = PipelineBehavior(Random(f"pipeline-{settings.seed}"), **settings.pipeline)
@@ -97,15 +99,24 @@ class SimulatedCluster:
         self.lost_sites: list[str] = []  # Destroyed, or all their stores were wiped together.
         self.trace = hashlib.sha256()  # Of the time, endpoints and method of every call.
         self._replica_checker = ReplicaChecker(self.monitor.ledger, self._list_serving_disks)
-        self._latest_statuses: dict[str, Status] = {}  # By observer.
+        self._latest_statuses: dict[tuple[str, str | None], Status] = {}  # By observer and campaign.
         self._stalls = StallChecker(self.fabric, self.list_hosts)
         self._random = Random(f"hosts-{settings.seed}")
         self._event_waiters: dict[asyncio.Future[NetworkEvent], Callable[[NetworkEvent], object]] = {}
 
     @property
     def campaign(self) -> CampaignFacts:
-        """The latest campaign, as the ledger has committed it."""
-        return next(reversed(self.monitor.ledger.facts.values()))
+        """The latest campaign that is not in `concurrent_settings`, as the ledger has committed it."""
+        facts = self.monitor.ledger.facts
+        return next(facts[name] for name in reversed(facts) if name not in self.concurrent_settings)
+
+    def get_campaign(self, name: str | None) -> CampaignFacts:
+        return self.monitor.ledger.facts[name] if name else self.campaign
+
+    def get_plan(self, name: str | None) -> Plan:
+        if settings := self.concurrent_settings.get(name):
+            return build_small_plan(settings.plan_seed, settings.exposure_count, settings.stage_graph)
+        return self.plan
 
     def start_hosts(self) -> None:
         for name, node in self.config.nodes.items():
@@ -202,8 +213,9 @@ class SimulatedCluster:
             deadline = max(deadline, self.blocked_until + self.settings.liveness_timeout_s)
             if get_time() > deadline:
                 error = ViolationError("liveness", f"timeout at {deadline:.1f} s waiting until {description}")
-                for site, status in self._latest_statuses.items():
-                    error.add_note(f"{site}: {status.state}, {status.problems}, {status.sites.get(site)}")
+                for (site, name), status in self._latest_statuses.items():
+                    details = status.state, status.problems, status.sites.get(site)
+                    error.add_note(f"{name} at {site}: {details}")
                 raise error
             await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -219,6 +231,12 @@ class SimulatedCluster:
     async def wait_for_acceptance(self) -> None:
         await self.wait_until(lambda: self.campaign.is_complete, "every block is accepted")
 
+    async def wait_for_concurrent_campaigns(self) -> None:
+        def is_closed(name: str) -> bool:
+            return name in self.monitor.ledger.facts and self.get_campaign(name).is_closed
+
+        await self.wait_until(lambda: all(map(is_closed, self.concurrent_settings)), "the others are closed")
+
     async def wait_for_repairs(self) -> None:
         iterate_pending = partial(
             iterate_pending_repairs, self.monitor.files, self.monitor.ledger, self.lost_sites
@@ -232,12 +250,13 @@ class SimulatedCluster:
         await self.wait_until(lambda: all(host.is_voter for host in hosts), "every registry node is a voter")
 
     async def submit_campaign(self, name: str = CAMPAIGN, site: str = LYRA) -> None:
-        config = self.settings.build_campaign_config(name)
-        await self._retry_command(lambda client: client.submit_campaign(config, self.plan), site)
+        config = self.concurrent_settings.get(name, self.settings).build_campaign_config(name)
+        await self._retry_command(lambda client: client.submit_campaign(config, self.get_plan(name)), site)
 
-    async def publish_release(self, site: str = LYRA) -> Release:
-        await self.wait_until(lambda: self.campaign.is_approved, "every stage is approved")
-        return await self._retry_command(partial(publish_release, campaign=self.campaign.spec.name), site)
+    async def publish_release(self, site: str = LYRA, name: str | None = None) -> Release:
+        await self.wait_until(lambda: self.get_campaign(name).is_approved, "every stage is approved")
+        name = name or self.campaign.spec.name
+        return await self._retry_command(partial(publish_release, campaign=name), site)
 
     async def wait_for_stage(self, stage_name: str) -> None:
         await self.wait_until(
@@ -249,8 +268,8 @@ class SimulatedCluster:
         name, action = self.campaign.spec.name, ApproveStage(stage_name)
         await self._retry_command(lambda client: client.commit_action(name, action), site)
 
-    async def verify_release(self, site: str = LYRA) -> None:
-        name = self.campaign.spec.name
+    async def verify_release(self, site: str = LYRA, name: str | None = None) -> None:
+        name = name or self.campaign.spec.name
 
         async def list_problems(client: OperatorClient) -> list[str]:
             if (await client.get_records(name)).release is None:
@@ -264,16 +283,19 @@ class SimulatedCluster:
         """Require a consistent release and restored copies, with no manual step."""
         await self.wait_for_acceptance()
         release = self.campaign.release or await self.publish_release()
+        await self.wait_for_concurrent_campaigns()
         await self.wait_for_repairs()
-        if isinstance(graph := self.settings.stage_graph, Graph):
-            check_phases(graph, self.plan)
-            GraphChecker(
-                self.monitor.files, self.campaign, self.plan, graph, self.pipeline.attempts
-            ).check_stages()
-        else:
-            check_accepted_manifests(self.monitor.files, self.campaign, self.plan)
-        check_exclusions(self.monitor.files, self.campaign, self.pipeline.is_bad_job)
+        self.check_results()
         return release
+
+    def check_results(self, name: str | None = None) -> None:
+        files, campaign, plan = self.monitor.files, self.get_campaign(name), self.get_plan(name)
+        if isinstance(graph := self.concurrent_settings.get(name, self.settings).stage_graph, Graph):
+            check_phases(graph, plan)
+            GraphChecker(files, campaign, plan, graph, self.pipeline.attempts).check_stages()
+        else:
+            check_accepted_manifests(files, campaign, plan)
+        check_exclusions(files, campaign, self.pipeline.is_bad_job)
 
     async def _retry_command(
         self, command: Callable[[OperatorClient], Awaitable[ResultT]], site: str
@@ -298,14 +320,17 @@ class SimulatedCluster:
         while site in self.surviving_sites:
             await asyncio.sleep(self._random.uniform(0.1, 1.0))
             with contextlib.suppress(RpcError):
-                self._replica_checker.check_status(await self.operators[site].get_status(timeout_s=0.1))
+                status = await self.operators[site].get_status(timeout_s=0.1)
+                self._replica_checker.check_status(status)
+                for name in (item.name for item in status.open_campaigns if item.name != status.campaign):
+                    await self.operators[site].get_status(name, timeout_s=0.1)
 
     def _observe_event(self, event: NetworkEvent) -> None:
         if event.kind != "message":
             self.trace.update(f"{get_time()} {event.source} {event.target} {event.method.name}".encode())
             self.monitor.observe_network_event(event)
             if event.method is GET_STATUS and event.reply:
-                self._latest_statuses[event.reply.observer] = event.reply
+                self._latest_statuses[event.reply.observer, event.reply.campaign] = event.reply
                 self._stalls.check_status(event.reply, self.hosts[event.target].node.registry_group.term)
             for future, predicate in self._event_waiters.items():
                 if not future.done() and predicate(event):
@@ -332,10 +357,12 @@ def run_cluster(
     def create_node(name: str, *arguments: object, **options: object) -> object:
         return cluster.hosts[name].create_node(*arguments, **options)
 
-    def answer_poll(machine: DispatchMachine, *arguments: object) -> list[Lease]:
-        for lease in (leases := _answer_poll(machine, *arguments)):
-            cluster.monitor.observe_lease(machine._registry, machine.scheduler.campaign.name, lease)
-        return leases
+    def answer_poll(machine: DispatchMachine, *arguments: object) -> PollReply | None:
+        reply = _answer_poll(machine, *arguments)
+        for part in (reply, *reply.others) if reply else ():
+            for lease in part.leases:
+                cluster.monitor.observe_lease(machine._registry, part.plan.campaign, lease)
+        return reply
 
     replacements = settings.list_constants() | {
         "skyledger.registry.scheduling.dispatch.DispatchMachine._answer_poll": answer_poll,

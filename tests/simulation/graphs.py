@@ -42,7 +42,7 @@ class GraphStage:
     def sources(self) -> list[str]:
         return list(dict.fromkeys(name.partition(".")[0] for name in self.inputs))
 
-    def build_table(self, dimensions: dict[str, str]) -> dict[str, Any]:
+    def build_table(self, dimensions: dict[str, str], label: str) -> dict[str, Any]:
         if self.repeats:
             return {"repeats": self.repeats}
         outputs = [*self.unpublished, *self.publish, *self.tables]
@@ -58,6 +58,7 @@ class GraphStage:
                 "dimension": self.dimension,
                 "input_dimensions": {name: dimensions[name.partition(".")[0]] for name in self.inputs},
                 "outputs": outputs,
+                **({"label": label} if label else {}),
                 "tables": [name for name in outputs if name in (CATALOG, *self.tables)],
             },
         }
@@ -66,6 +67,7 @@ class GraphStage:
 @dataclass(frozen=True)
 class Graph:
     stages: tuple[GraphStage, ...]  # Each follows its sources.
+    label: str = ""  # A parameter that tells the attempts of concurrent campaigns apart.
 
     def get_stage(self, name: str) -> GraphStage:
         return next(stage for stage in self.stages if stage.name == name)
@@ -79,7 +81,7 @@ class Graph:
 
     def build_config(self) -> PipelineConfig:
         dimensions = {stage.name: stage.dimension for stage in self.stages}
-        tables = {stage.name: stage.build_table(dimensions) for stage in self.stages}
+        tables = {stage.name: stage.build_table(dimensions, self.label) for stage in self.stages}
         return msgspec.convert({"stages": tables}, PipelineConfig)
 
     def build_pipeline(self) -> PipelineSpec:

@@ -64,6 +64,7 @@ class RandomOperator:
         restoration = asyncio.create_task(self._restore_service(disabled_site))
         try:
             await self._cluster.wait_for_acceptance()
+            await self._cluster.wait_for_concurrent_campaigns()
         finally:
             restoration.cancel()
 
@@ -129,7 +130,9 @@ class RandomOperator:
         self, action: control.Action, site: str | None = None, campaign: str | None = None
     ) -> None:
         site = site or self._random.choice(self._cluster.surviving_sites)
-        logger.info("the operator of %s commits %s", site, action)
+        if self._cluster.concurrent_settings and not isinstance(action, control.SiteAction):
+            campaign = campaign or self._cluster.campaign.spec.name
+        logger.info("the operator of %s commits %s for %s", site, action, campaign)
         try:
             await self._cluster.operators[site].commit_action(campaign, action, "random")
         except RpcError as error:

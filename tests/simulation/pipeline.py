@@ -37,6 +37,7 @@ InputKey = tuple[Any, ...]  # `KEY_FIELDS` of the source's dimension.
 class Attempt(NamedTuple):
     key: JobKey
     inputs: dict[str, list[tuple[InputKey, bytes]]]  # By "STAGE.OUTPUT": the SHA-256 of each item.
+    label: str  # That of the `Graph` whose parameters the job had.
 
 
 @dataclass
@@ -144,8 +145,9 @@ async def run_stage(job: Any) -> dict[str, bytes | pa.Table]:
         ]
         for name, source in job.parameters["input_dimensions"].items()
     }
-    token = hashlib.md5(token + repr(inputs).encode()).digest()
-    behavior.attempts[token] = Attempt(key, inputs)
+    label = job.parameters.get("label", "")
+    token = hashlib.md5(token + f"{inputs}{label}".encode()).digest()
+    behavior.attempts[token] = Attempt(key, inputs, label)
     columns = {"token": [token]}
     if table_names and dimension in (DETECTOR, *SHARD_DIMENSIONS):
         columns |= {"ra": [job.ra], "dec": [job.dec]}

@@ -10,8 +10,9 @@ from random import Random
 from skyledger.config.campaign import Policy
 from skyledger.protocol.records import MoveReason
 from skyledger.store.directory import MAX_FLAT_FILES
-from skyledger.system.concurrency import open_background_tasks
+from skyledger.system.concurrency import gather_results, open_background_tasks
 from tests.simulation.cluster import SimulatedCluster, run_cluster
+from tests.simulation.concurrency import RandomConcurrency
 from tests.simulation.faults import FaultInjector
 from tests.simulation.graphs import GRAPHS, draw_graph
 from tests.simulation.invariants.violations import check_rule
@@ -45,6 +46,8 @@ SITE_COUNTS = (3, 3, 3, 4, 5)
 STAGE_NAMES = (("image", "patch"), ("calibrate", "measure"), ("patch", "image"))
 FIRST_GRAPH_SEED = 2_000_000  # From this seed, the pipeline is a random or a named `Graph`.
 FIRST_GRAPH_SUCCESSOR_SEED = 3_000_000  # From this seed, graphs have successors too.
+FIRST_CONCURRENT_SEED = 5_000_000  # From this seed, other campaigns may be open beside the main one.
+CONCURRENCY_RATE = 0.35
 GRAPH_SITE_COUNTS = (3,) * 8 + (4, 4, 4, 5)
 LIFE_CYCLE_SEEDS = (3, 6, 10)  # By `seed % 16`.
 ONE_VOTER_SEEDS = (1, 12, 21)  # By `seed % 32`.
@@ -162,12 +165,26 @@ def _draw_graph_settings(settings: Settings) -> Settings:
     )
 
 
+def has_concurrent_campaigns(settings: Settings) -> bool:
+    """Only workers can expand a restricted plan, and `MachineFaults` predicts the status of one campaign."""
+    is_possible = not settings.site_sets and settings.policy.on_exhausted != "exclude"
+    is_drawn = Random(f"concurrency-{settings.seed}").random() < CONCURRENCY_RATE
+    return settings.seed >= FIRST_CONCURRENT_SEED and is_possible and is_drawn
+
+
 def run_seed(seed: int) -> SimulatedCluster:
     try:
-        return run_cluster(_run_campaign, draw_settings(seed))
+        settings = draw_settings(seed)
+        return run_cluster(_run_campaigns if has_concurrent_campaigns(settings) else _run_campaign, settings)
     except Exception as error:
         error.add_note(f"Replay seed {seed}: python -m tests.simulation.run --seeds {seed} --log-level INFO")
         raise
+
+
+async def _run_campaigns(cluster: SimulatedCluster) -> None:
+    others = RandomConcurrency(cluster)
+    await gather_results([_run_campaign(cluster), others.run_campaigns(CAMPAIGN_WINDOW_S)])
+    await others.check_releases()
 
 
 async def _run_campaign(cluster: SimulatedCluster) -> None:
@@ -184,7 +201,8 @@ async def _run_campaign(cluster: SimulatedCluster) -> None:
         Profile.ONE_VOTER: _run_one_voter_faults,
         Profile.LIFE_CYCLE: _run_life_cycle,
     }[get_profile(cluster.settings.seed)]
-    if any(stage.needs_approval for stage in cluster.plan.graph.stages):
+    plans = map(cluster.get_plan, (None, *cluster.concurrent_settings))
+    if any(stage.needs_approval for plan in plans for stage in plan.graph.stages):
         SimulatedProcess("approver").create_task(RandomOperator(cluster).approve_stages())
     injector = FaultInjector(cluster, random)
     if cluster.settings.policy.on_exhausted == "exclude":

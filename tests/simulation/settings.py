@@ -107,6 +107,7 @@ class Settings:
     liveness_timeout_s: float = 180.0
     policy: Policy = field(default_factory=lambda: Policy(fence_after_s=3.0, reassign="all"))
     shares: tuple[float, ...] = (40, 35, 25)  # One for each site.
+    share: float = 1.0  # The campaign's weight among the open ones.
     site_sets: tuple[tuple[str, ...], ...] = ()  # Image blocks take turns at being readable only there.
     storage_sites: tuple[str, ...] = ()  # Those with a shared filesystem.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
@@ -148,8 +149,9 @@ class Settings:
     def build_campaign_config(self, name: str) -> CampaignConfig:
         exposures = ExposuresConfig(synthetic=_describe_exposures(self.plan_seed, self.exposure_count))
         shares = dict(zip(self.sites, self.shares, strict=True))
+        stages = self.stage_graph.build_config()
         return CampaignConfig(
-            name, exposures, self.stage_graph.build_config(), sky=SKY, shares=shares, policy=self.policy
+            name, exposures, stages, sky=SKY, shares=shares, share=self.share, policy=self.policy
         )
 
 

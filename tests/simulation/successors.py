@@ -56,9 +56,13 @@ async def submit_plan(
     asks_workers: bool = True,
     **keys: Any,
 ) -> ReuseEstimate:
-    """Supersede the open campaign, if any. `keys` are those of the campaign file."""
+    """Supersede the main campaign, if it is open. `keys` are those of the campaign file."""
     client, config = cluster.operators[site], replace(cluster.settings.build_campaign_config(name), **keys)
-    ancestry = await read_ancestry(client, config, supersedes=True)
+    supersedes: bool | str = True
+    if cluster.concurrent_settings:
+        names = (name for name, item in cluster.monitor.ledger.facts.items() if not item.is_closed)
+        supersedes = next((name for name in names if name not in cluster.concurrent_settings), False)
+    ancestry = await read_ancestry(client, config, supersedes=supersedes)
     request, _ = await client.build_submission(config, plan, ancestry)
     cluster.has_one_plan = False
     await client.submit_campaign(config, plan, ancestry)
@@ -96,7 +100,8 @@ class RandomSuccession:
         await self._submit_successor(CAMPAIGN, keeps_intermediates=cluster.settings.policy.keep_intermediates)
 
     async def prune_campaigns(self, probability: float, window_s: float) -> None:
-        names = list(self._cluster.monitor.ledger.facts)
+        cluster = self._cluster
+        names = [name for name in cluster.monitor.ledger.facts if name not in cluster.concurrent_settings]
         for name in self._random.sample(names, len(names)):
             if self._random.random() < probability:
                 await asyncio.sleep(self._random.uniform(0, window_s))
@@ -110,7 +115,11 @@ class RandomSuccession:
         plan = build_variant_plan(cluster, omitted, random.choice("aaaaaaab"), random.choice("aaab"))
         policy = replace(cluster.settings.policy, keep_intermediates=keeps_intermediates)
         while name not in (facts := cluster.monitor.ledger.facts):
-            sources = [other for other in facts if facts[other].can_be_source]
+            sources = [
+                other
+                for other in facts
+                if facts[other].can_be_source and other not in cluster.concurrent_settings
+            ]
             reuse_from = random.choice([*sources[-1:] * 4, *sources] or [None])
             try:
                 site = random.choice(cluster.surviving_sites)

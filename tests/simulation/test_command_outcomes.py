@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger import ExcludeJob
@@ -53,7 +54,10 @@ async def test_delayed_copies_of_refused_requests_are_refused(cluster):
     with pytest.raises(InputError, match="neither published"):
         await client.commit_action(CAMPAIGN, Prune())
     with pytest.raises(InputError, match="not yet published"):
-        await cluster.submit_campaign("dr2")
+        config = replace(cluster.settings.build_campaign_config("dr2"), reuse_from=CAMPAIGN)
+        await client.submit_campaign(
+            config, cluster.plan, await read_ancestry(client, config, supersedes=False)
+        )
     await cluster.finish_campaign()
     for method, copies in requests.items():
         with pytest.raises(InputError, match="published"):

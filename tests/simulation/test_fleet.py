@@ -188,4 +188,4 @@ async def test_the_job_of_a_worker_that_is_killed_without_an_open_poll_gets_no_g
     cluster.add_worker(LYRA, 1)
     await asyncio.sleep(MIN_WORKER_TIMEOUT_S + 2)
     assert await count_workers(cluster) == 1
-    assert len(cluster.find_leader(LYRA).node._registry_server._services.dispatcher.leases.workers) == 1
+    assert len(cluster.find_leader(LYRA).node._registry_server._services.dispatcher.workers.workers) == 1

@@ -17,7 +17,7 @@ from skyledger.protocol.store import PUT_PIECES, READ_RANGES
 from skyledger.registry.leader.replication import describe_loss
 from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
-from skyledger.system.errors import InputError, ReleaseRefusedError
+from skyledger.system.errors import ReleaseRefusedError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
 from tests.simulation.invariants.outcome import check_accepted_manifests
 from tests.simulation.scripting import simulate_cluster
@@ -144,8 +144,6 @@ async def test_another_store_builds_the_release_if_the_first_is_killed(cluster: 
 )
 async def test_a_second_campaign_leaves_the_first_release_intact(cluster: SimulatedCluster) -> None:
     await cluster.submit_campaign()
-    with pytest.raises(InputError, match="not yet published"):
-        await cluster.submit_campaign("dr2")
     first_release = await cluster.finish_campaign()
     await cluster.submit_campaign("dr2")
     cluster.isolate_site(LYRA)  # Raises the epochs of block numbers that the first campaign also has.

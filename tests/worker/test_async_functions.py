@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import uvloop
 
-from skyledger.worker.loading import CampaignLoader
+from skyledger.worker.loading import LoaderPool
 from skyledger.worker.processes import channel, child, functions, runner
 from skyledger.worker.processes.channel import encode_message
 from tests.worker.inline import import_inline_function
@@ -118,7 +118,7 @@ def test_workers_of_one_process_share_a_child(recording_site):
             for site in sites:
                 tasks.create_task(run_lease(site, shared_runner))
 
-    loader = CampaignLoader()
+    loader = LoaderPool()
     sites = [recording_site, FakeSite(recording_site.plan, Path.cwd())]
     uvloop.run(run_leases())
     assert [len(site.list_done_jobs()) for site in sites] == [3, 3]

@@ -1,6 +1,7 @@
 """A stage with `in_worker` runs on the worker's event loop until a job needs a child's isolation."""
 
 import asyncio
+import contextlib
 import os
 import tempfile
 import time
@@ -10,7 +11,7 @@ import pytest
 import uvloop
 
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
-from skyledger.worker.loading import CampaignLoader
+from skyledger.worker.loading import CampaignLoader, LoaderPool
 from skyledger.worker.observers import StageObserver
 from skyledger.worker.processes import in_worker
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, FakeSite, build_one_shard_plan, wait_until
@@ -168,9 +169,9 @@ def test_worker_with_an_outdated_library_uses_a_child(
     library.write_text("GAIN = 1")
     monkeypatch.syspath_prepend(library.parent)
     site = install_statement(f"import {__import__(library.stem).__name__}", is_in_worker=True)
-    loader, spec = CampaignLoader(), site.plan.pipeline
+    loader, spec = CampaignLoader(LoaderPool()), site.plan.pipeline
     assert load_stage().function
-    loader = CampaignLoader()
+    loader = CampaignLoader(LoaderPool())
     time.sleep(0.02)  # A file's ctime is from a coarse clock.
     library.write_text("GAIN = 2.5")
     assert not load_stage().function and f"{library} has changed" in caplog.text
@@ -179,14 +180,16 @@ def test_worker_with_an_outdated_library_uses_a_child(
 @pytest.mark.slow
 def test_campaign_with_an_equal_plan_loads_the_pipeline_again(install_statement):
     site = install_statement("pass", is_in_worker=True)
-    loader, spec = CampaignLoader(), site.plan.pipeline
+    pool, spec = LoaderPool(), site.plan.pipeline
 
-    async def load_campaign(name):
-        await loader.decode_plan(FileRef(name, NO_BLOCK, 0, FileKind.DOCUMENT, bytes(32), 0), b"")
-        return await loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path, b"")
+    def load_campaign(name):
+        loader = loaders.enter_context(
+            pool.open_loader(FileRef(name, NO_BLOCK, 0, FileKind.DOCUMENT, bytes(32), 0))
+        )
+        return asyncio.run(loader.load_pipeline(spec, spec.list_permissions(), site._pipeline_path, b""))
 
-    with mock.patch("skyledger.worker.loading.decode_plan", return_value=site.plan):
-        first, repeated, successor = (asyncio.run(load_campaign(name)) for name in "aab")
+    with contextlib.ExitStack() as loaders:
+        first, repeated, successor = map(load_campaign, "aab")
     assert first is repeated and first is not successor
 
 

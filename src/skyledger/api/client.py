@@ -13,6 +13,7 @@ from skyledger.api.results import PublishedRelease, SubmittedCampaign
 from skyledger.client.operator import OperatorClient
 from skyledger.client.quorums import find_quorum_problems
 from skyledger.net.rpc import RpcError
+from skyledger.protocol.control import SetShare
 from skyledger.protocol.operator import FINAL_STATES, Status
 from skyledger.protocol.software import Waivers
 from skyledger.system.errors import InputError
@@ -33,7 +34,8 @@ POLL_INTERVAL_S = 1.0
 class Client:
     """Drives campaigns as an operator of `site`, by default the first whose key is beside the cluster file.
 
-    Each method connects, blocks and disconnects, and is safe to repeat. `campaign` defaults to the latest.
+    Each method connects, blocks and disconnects, and is safe to repeat. `campaign` defaults to the newest
+    open one, or else the one that closed last. With several open, a method that changes one needs its name.
     Failures raise `SkyledgerError`: `InputError` for bad input, and `ReleaseRefusedError` with its `reasons`.
     """
 
@@ -53,10 +55,13 @@ class Client:
         self,
         campaign_path: PathArgument,
         *,
-        supersede: bool = False,
+        supersede: bool | str = False,
         max_discarded_job_count: int | None = None,
     ) -> SubmittedCampaign:
-        """Plan a campaign file and start it. The options are `submit --supersede --discard-done`."""
+        """Plan a campaign file and start it. The options are `submit --supersede --discard-done`.
+
+        With several open campaigns, `supersede` is the name of one.
+        """
         from skyledger.api.submission import Submission
 
         return self._run_operation(
@@ -68,11 +73,24 @@ class Client:
             )
         )
 
-    def estimate_reuse(self, campaign_path: PathArgument) -> "ReuseEstimate":
+    def estimate_reuse(
+        self, campaign_path: PathArgument, *, supersede: bool | str = False
+    ) -> "ReuseEstimate":
         """Return which jobs `submit_campaign` would reuse, and why the others would run."""
         from skyledger.api.submission import Submission
 
-        return self._run_operation(Submission(Path(campaign_path), self._report_message).estimate_reuse)
+        submission = Submission(Path(campaign_path), self._report_message)
+        return self._run_operation(partial(submission.estimate_reuse, supersedes=supersede))
+
+    def set_share(self, share: float, campaign: str | None = None, *, reason: str = "") -> Status:
+        """Change the campaign's weight among the open ones. Running jobs finish."""
+
+        async def commit_share(client: OperatorClient) -> Status:
+            name = await client.resolve_campaign(campaign)
+            await client.commit_action(name, SetShare(share), reason)
+            return await client.get_status(name)
+
+        return self._run_operation(commit_share)
 
     def get_status(self, campaign: str | None = None) -> Status:
         return self._run_operation(partial(_get_explained_status, campaign=campaign))

@@ -1,13 +1,14 @@
 """Plans a campaign file, and submits it or estimates its reuse."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from skyledger.api.results import SubmittedCampaign
-from skyledger.client.ancestors import read_ancestry
+from skyledger.client.ancestors import find_open_relative, read_ancestry
 from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
 from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
@@ -17,10 +18,11 @@ from skyledger.client.succession import Ancestry
 from skyledger.client.supersession import commit_submission
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
+from skyledger.net.rpc import RpcError
 from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
-from skyledger.protocol.operator import SubmitRequest
+from skyledger.protocol.operator import CLOSED_STATES, SubmitRequest
 from skyledger.release.source_software import add_source_software
 from skyledger.system.errors import InputError
 
@@ -36,16 +38,19 @@ class Submission:
         for warning in describe_unobserved_stages(pin_pipeline(self._pipeline, campaign_path.parent)):
             report_message(f"warning: {warning}")
 
-    async def estimate_reuse(self, client: OperatorClient) -> ReuseEstimate:
+    async def estimate_reuse(self, client: OperatorClient, *, supersedes: bool | str) -> ReuseEstimate:
         await client.confirm_ledger()
-        ancestry, plan, request, _ = await self._prepare_request(client, supersedes=True, is_dry_run=True)
+        supersedes = supersedes or await find_open_relative(client, self._config) or False
+        ancestry, plan, request, _ = await self._prepare_request(
+            client, supersedes=supersedes, is_dry_run=True
+        )
         return await estimate_reuse(client, ancestry, plan, request)
 
     async def submit_plan(
         self,
         client: OperatorClient,
         *,
-        supersedes: bool,
+        supersedes: bool | str,
         max_discarded_job_count: int | None,
         run_commit: Callable[[Coroutine[Any, Any, int]], Awaitable[int]],
     ) -> SubmittedCampaign:
@@ -65,10 +70,11 @@ class Submission:
         discarded_job_count = await run_commit(
             commit_submission(client, request, max_discarded_job_count, self._report_message)
         )
+        await self._compare_fence_timeouts(client)
         return SubmittedCampaign(name, sum(plan.graph.job_counts), discarded_job_count)
 
     async def _prepare_request(
-        self, client: OperatorClient, *, supersedes: bool, is_dry_run: bool
+        self, client: OperatorClient, *, supersedes: bool | str, is_dry_run: bool
     ) -> tuple[Ancestry, Plan, SubmitRequest, bytes]:
         config = self._config
         pipeline = await asyncio.to_thread(
@@ -82,6 +88,17 @@ class Submission:
             for warning in dict.fromkeys(find_reuse_warnings(ancestry, reuse, pipeline)):
                 self._report_message(f"warning: {warning}")
         return ancestry, plan, request, contents
+
+    async def _compare_fence_timeouts(self, client: OperatorClient) -> None:
+        """The campaign exists by now, so a failure must not fail the command."""
+        with contextlib.suppress(RpcError):
+            listings = (item for item in await client.list_campaigns() if item.state not in CLOSED_STATES)
+            oldest = next(listings, None)
+            if oldest and oldest.fence_after_s != self._config.policy.fence_after_s:
+                self._report_message(
+                    f"warning: while campaign {oldest.name} is open, silent sites are fenced after its "
+                    f"policy.fence_after_s = {oldest.fence_after_s:g}, and not after this campaign's"
+                )
 
     async def _check_same_campaign(self, client: OperatorClient) -> None:
         """The ledger compares plans by digest, which differs if an earlier release planned the same file."""

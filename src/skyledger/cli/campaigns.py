@@ -1,24 +1,27 @@
-"""`skyledger campaign list|prune`."""
+"""`skyledger campaign list|prune|set-share`."""
 
 from typing import Annotated
 
 import typer
 
+from skyledger.api.client import Client
 from skyledger.cli.common import (
     DEFAULT_CLUSTER_PATH,
+    CampaignOption,
     ClusterOption,
     JsonOption,
     ReasonOption,
     SiteOption,
     print_json,
+    reject_nan,
     run_as_operator,
     warn_if_stale,
 )
 from skyledger.client.operator import OperatorClient
 from skyledger.protocol.control import Prune
-from skyledger.protocol.operator import CampaignListing, Status
+from skyledger.protocol.operator import CLOSED_STATES, CampaignListing, Status
 
-_HEADINGS = ("campaign", "state", "jobs", "accepted", "reused", "sources", "release")
+_HEADINGS = ("campaign", "state", "share", "jobs", "accepted", "reused", "sources", "release")
 
 
 def list_campaigns(
@@ -61,11 +64,29 @@ def prune_campaign(
         print(f"campaign {name} is pruned: the stores delete its {subject}, except those that are reused")
 
 
+def set_share(
+    share: Annotated[float, typer.Argument(callback=reject_nan, help="The new weight.")],
+    cluster_path: ClusterOption = DEFAULT_CLUSTER_PATH,
+    site: SiteOption = None,
+    campaign: CampaignOption = None,
+    reason: ReasonOption = "",
+    as_json: JsonOption = False,
+) -> None:
+    """Change an open campaign's weight in the division of each site's slots. Running jobs finish."""
+    status = Client(cluster_path, site).set_share(share, campaign, reason=reason)
+    shares = {item.name: item.share for item in status.open_campaigns}
+    if as_json:
+        print_json({"campaign": status.campaign, "state": status.state, "shares": shares})
+    else:
+        print("shares: " + ", ".join(f"{name} {value:g}" for name, value in shares.items()))
+
+
 def _format_cells(campaign: CampaignListing) -> tuple[str, ...]:
     job_counts = (campaign.total_job_count, campaign.accepted_job_count, campaign.reused_job_count)
     return (
         campaign.name,
         campaign.state + (", pruned" if campaign.is_pruned else ""),
+        "-" if campaign.state in CLOSED_STATES else f"{campaign.share:g}",
         *(f"{count:,}" for count in job_counts),
         ",".join(campaign.sources) or "-",
         (campaign.release or "-")[:16],

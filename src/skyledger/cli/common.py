@@ -27,7 +27,12 @@ MAX_PROCESS_COUNT = 256
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JSON.")]
-CampaignOption = Annotated[str | None, typer.Option("--campaign", help="Campaign name. Default: the latest.")]
+CampaignOption = Annotated[
+    str | None,
+    typer.Option(
+        "--campaign", help="Campaign name. Default: the latest. Needed to change one of several open ones."
+    ),
+]
 ClusterOption = Annotated[
     Path, typer.Option("--cluster", envvar="SKYLEDGER_CLUSTER", help="Path of the cluster file.")
 ]

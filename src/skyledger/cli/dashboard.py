@@ -30,7 +30,7 @@ def serve_dashboard(
     allowed_hosts: AllowedHostsOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Serve one site's view of the latest campaign as a web page and as Prometheus metrics."""
+    """Serve one site's view of the campaigns as a web page and as Prometheus metrics."""
 
     async def serve_forever(client: OperatorClient) -> None:
         configure_logging(f"{client.site}-dashboard", client.site)

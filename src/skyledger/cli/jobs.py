@@ -35,6 +35,7 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.client.selection import JobFilter, select_jobs
 from skyledger.plan.expansion import PlanExpander
+from skyledger.protocol.operator import describe_ambiguity
 from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
@@ -222,8 +223,8 @@ def _run_command(
     is_write: bool = False,
 ) -> None:
     async def query_cluster(operator: OperatorClient) -> Answer:
-        if is_write:
-            await operator.confirm_ledger()
+        if is_write and len(names := await operator.confirm_ledger()) > 1 and not campaign:
+            raise InputError(describe_ambiguity(names))
         client = await JobsClient.connect(operator, campaign)
         answer = await build_answer(client)
         return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}

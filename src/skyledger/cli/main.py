@@ -32,6 +32,7 @@ COMMANDS = {
     "trace": "trace:show_trace",
     "campaign list": "campaigns:list_campaigns",
     "campaign prune": "campaigns:prune_campaign",
+    "campaign set-share": "campaigns:set_share",
     "campaign approve": "control:approve_stage",
     "campaign prioritize": "control:prioritize_cone",
     "campaign set-readable": "readability:set_readable",
@@ -72,7 +73,7 @@ COMMANDS = {
 
 GROUP_DESCRIPTIONS = {
     "jobs": "Inspect, debug, retry and exclude jobs.",
-    "campaign": "List campaigns, raise the limit on exclusions, and free the storage of closed ones.",
+    "campaign": "List campaigns, change their shares and limits, and free the storage of closed ones.",
     "pipeline": "Change a running campaign's pipeline.",
     "site": "Take a site out of service or return it; add, rebuild or retire one.",
     "release": "Check, publish, verify, export and serve a release.",

@@ -230,7 +230,7 @@ def serve_worker(
     if core is not None:
         pin_process(core)
     faulthandler.enable()  # The log then shows where a pipeline function crashed.
-    from skyledger.worker.loading import CampaignLoader
+    from skyledger.worker.loading import LoaderPool
     from skyledger.worker.packing import WorkerGroupRunner
     from skyledger.worker.processes.runner import AttemptRunner, open_shared_runner
     from skyledger.worker.service import run_worker
@@ -258,7 +258,7 @@ def serve_worker(
         detect_time_limit(os.environ, time_limit_s),
     )
     slot_count = slot_count or (1 if worker_count else resources.cores)
-    identity, drain, loader = Identity(site, Role.WORKER), asyncio.Event(), CampaignLoader()
+    identity, drain, loader = Identity(site, Role.WORKER), asyncio.Event(), LoaderPool()
 
     async def run_named_worker(
         worker_name: str, network: Network, runner: AttemptRunner | None = None

@@ -59,8 +59,9 @@ def run_scenario_file(
     except SkyledgerError as error:
         report_failed_start(output_directory, error)
         raise
-    has_user_code = scenario.campaign.pipeline.synthetic is None
-    options = TestbedOptions(keep_data=keep_data, serve_dashboards=dashboard, restart_workers=has_user_code)
+    options = TestbedOptions(
+        keep_data=keep_data, serve_dashboards=dashboard, restart_workers=scenario.has_user_code
+    )
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)
         report = run_coroutine(cancel_on_signal(run))
@@ -78,13 +79,14 @@ def run_scenario_file(
 
 def _check_pipeline(scenario: Scenario) -> None:
     """Raise `InputError` if the pipeline cannot be loaded, since the workers would wait for its code."""
-    spec = pin_pipeline(resolve_pipeline(scenario.campaign.pipeline), scenario.directory)
-    for warning in describe_unobserved_stages(spec, refuses_release=False):
-        print_diagnostic(f"warning: {warning}")
     sys.path.append(scenario.directory)
     directory = Path(scenario.directory)
-    pipeline = verify_pipeline(spec, spec.list_permissions(), directory)
-    run_coroutine(load_stages(pipeline, spec.stages, directory))
+    for config in scenario.configs:
+        spec = pin_pipeline(resolve_pipeline(config.pipeline), scenario.directory)
+        for warning in describe_unobserved_stages(spec, refuses_release=False):
+            print_diagnostic(f"warning: {warning}")
+        pipeline = verify_pipeline(spec, spec.list_permissions(), directory)
+        run_coroutine(load_stages(pipeline, spec.stages, directory))
 
 
 def _print_software_notes(release_directory: Path) -> None:
@@ -103,6 +105,11 @@ def _print_summary(report: Report, paths: OutputPaths) -> None:
         f"jobs:    {report.accepted_job_count:,} accepted, {report.excluded_job_count:,} of them excluded, "
         f"{report.reassigned_job_count:,} reassigned, {report.refused_job_count:,} late results refused"
     )
+    for name, item in list(report.campaigns.items())[1:]:
+        state = "verified" if item.verified else "not verified"
+        print(
+            f"release: {paths.other_releases / name} ({state}), {item.makespan_s:.1f} s after its submission"
+        )
     if report.efficiency is not None:
         print(f"ideal:   {report.ideal_s:.1f} s, efficiency {report.efficiency:.3f}")
     if report.lower_bound_s and report.makespan_s:

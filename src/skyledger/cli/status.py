@@ -100,6 +100,8 @@ def create_table(first_header: str, *headers: str) -> Table:
 
 
 def _print_status(status: Status) -> None:
+    if any(item.name != status.campaign for item in status.open_campaigns):
+        _print_open_campaigns(status)
     print(f"campaign {status.campaign}: {status.state}" if status.campaign else "no campaign")
     if status.stale:
         print(f"STALE: {status.observer} has no ledger quorum, so these counts are frozen")
@@ -148,6 +150,27 @@ def _print_status(status: Status) -> None:
     if status.release:
         print(f"release: {status.release}")
     print(f"next step: {describe_next_step(status)}")
+
+
+def _print_open_campaigns(status: Status) -> None:
+    table = create_table(
+        "open campaign", "state", "share", "busy slots", "jobs", "accepted", "done", "critical"
+    )
+    for item in status.open_campaigns:
+        table.add_row(
+            item.name,
+            item.state,
+            f"{item.share:g}",
+            f"{item.busy_slot_count:,}",
+            f"{item.total_job_count:,}",
+            *(
+                _format_percentage(count, item.total_job_count)
+                for count in (item.accepted_job_count, item.done_job_count)
+            ),
+            str(item.critical_problem_count),
+        )
+    console.print(table)
+    print("--campaign selects the one below\n")
 
 
 def _print_stages(status: Status) -> None:

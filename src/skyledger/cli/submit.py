@@ -17,6 +17,7 @@ from skyledger.cli.common import (
 )
 from skyledger.cli.signals import cancel_on_signal
 from skyledger.client.reuse_estimate import ReuseEstimate
+from skyledger.system.errors import InputError
 
 
 class _CommandClient(Client):
@@ -31,6 +32,10 @@ def submit_campaign(
     supersedes: Annotated[
         bool, typer.Option("--supersede", help="Close the open campaign. It keeps its accepted results.")
     ] = False,
+    campaign: Annotated[
+        str | None,
+        typer.Option("--campaign", help="The campaign that --supersede closes, if several are open."),
+    ] = None,
     max_discarded_job_count: Annotated[
         int | None,
         typer.Option(
@@ -42,17 +47,19 @@ def submit_campaign(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Plan a campaign and start it on a running cluster. Safe to repeat."""
+    """Plan a campaign and start it on a running cluster, beside any open ones. Safe to repeat."""
+    if campaign and not supersedes:
+        raise InputError("--campaign requires --supersede; the new campaign's name is in its file")
     client = _CommandClient(cluster_path, site, report_message=print_diagnostic)
     if is_dry_run:
-        estimate = client.estimate_reuse(campaign_path)
+        estimate = client.estimate_reuse(campaign_path, supersede=campaign or supersedes)
         if as_json:
             print_json(estimate)
         else:
             print("\n".join(_format_estimate(estimate)))
         return
     result = client.submit_campaign(
-        campaign_path, supersede=supersedes, max_discarded_job_count=max_discarded_job_count
+        campaign_path, supersede=campaign or supersedes, max_discarded_job_count=max_discarded_job_count
     )
     if as_json:
         print_json(result)

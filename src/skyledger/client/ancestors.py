@@ -11,14 +11,19 @@ from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.config.campaign import CampaignConfig
 from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.plan.expansion import PlanExpander
-from skyledger.protocol.operator import CLOSED_STATES, CampaignListing
+from skyledger.protocol.operator import CLOSED_STATES, CampaignListing, describe_ambiguity
 from skyledger.protocol.records import CampaignSpec
 from skyledger.specs.reuse import RerunRule
 from skyledger.system.errors import InputError
 
 
-async def read_ancestry(client: OperatorClient, config: CampaignConfig, *, supersedes: bool) -> Ancestry:
-    """Use this site's copy of the ledger. The ledger refuses a submission that is based on outdated facts."""
+async def read_ancestry(
+    client: OperatorClient, config: CampaignConfig, *, supersedes: bool | str
+) -> Ancestry:
+    """Use this site's copy of the ledger. The ledger refuses a submission that is based on outdated facts.
+
+    `supersedes` is a campaign's name, or True for the open one.
+    """
     for site in (site for rule in config.list_rerun_rules() for site in rule.sites):
         if site not in client.cluster.sites:
             raise InputError(f"rerun.site: {site!r} is not one of {', '.join(client.cluster.sites)}")
@@ -34,9 +39,8 @@ async def read_ancestry(client: OperatorClient, config: CampaignConfig, *, super
         names = [name for name in (parent.name, *parent.sources) if not campaigns[name].reuse_refusal]
     sources = {name: await read_ancestor(client, name) for name in names}
     superseded = None
-    for name, campaign in campaigns.items():
-        if supersedes and campaign.state not in CLOSED_STATES and name != config.name:
-            superseded = sources.get(name) or await read_ancestor(client, name)
+    if supersedes and (name := _select_superseded(campaigns, config, supersedes)):
+        superseded = sources.get(name) or await read_ancestor(client, name)
     rejections = await read_rejections(client, config, campaigns, sources)
     known = sources | ({superseded.name: superseded} if superseded else {})
     predecessors = (
@@ -49,6 +53,40 @@ async def read_ancestry(client: OperatorClient, config: CampaignConfig, *, super
         len(campaigns) if sources else 0,
         distant_predecessors=await _read_distant_predecessors(client, campaigns, predecessors, known),
     )
+
+
+def _select_superseded(
+    campaigns: Mapping[str, CampaignListing], config: CampaignConfig, supersedes: bool | str
+) -> str | None:
+    names = [name for name in campaigns if name != config.name]
+    open_names = [name for name in names if campaigns[name].state not in CLOSED_STATES]
+    if isinstance(supersedes, str):
+        if supersedes not in names:
+            raise InputError(
+                f"--campaign: no other campaign is called {supersedes!r}; see `skyledger campaign list`"
+            )
+        return supersedes if supersedes in open_names else None
+    if config.reuse_from in open_names:
+        return config.reuse_from
+    if len(open_names) > 1:
+        raise InputError(f"--supersede: {describe_ambiguity(open_names)}")
+    if open_names and open_names != names[-1:]:  # A script that replaces trials must not close the main one.
+        raise InputError(
+            f"--supersede would close {open_names[0]!r}, and not the later campaign {names[-1]!r}; "
+            f"confirm with --campaign {open_names[0]}, or omit --supersede"
+        )
+    return next(iter(open_names), None)
+
+
+async def find_open_relative(client: OperatorClient, config: CampaignConfig) -> str | None:
+    """Return the campaign that `config` has to supersede, because both have an ancestor in common (R26)."""
+    campaigns = {item.name: item for item in await client.list_campaigns()}
+    parent = campaigns.get(config.reuse_from or "")
+    ancestors = {parent.name, *parent.sources} if parent else set()
+    for name, item in campaigns.items():
+        if item.state not in CLOSED_STATES and name != config.name and ancestors & {name, *item.sources}:
+            return name
+    return None
 
 
 async def _read_distant_predecessors(

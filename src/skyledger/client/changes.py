@@ -26,6 +26,8 @@ async def list_changed_sections(client: OperatorClient, config: CampaignConfig) 
     sections = await asyncio.to_thread(_compare_plans, plan, config)
     if config.shares != spec.shares:
         sections.append("shares")
+    if config.share != spec.share:
+        sections.append("share")
     if spec.policy not in (config.policy.build_spec(), _build_version_2_policy(config.policy)):
         sections.append("policy")
     parent = spec.reuse.sources[0] if spec.reuse else None

@@ -158,28 +158,29 @@ class OperatorClient:
                 ) from error
             raise
 
-    async def confirm_ledger(self) -> str | None:
-        """Wait until the site has every committed decision, and return the latest campaign's name.
+    async def confirm_ledger(self) -> list[str]:
+        """Wait until the site has every committed decision. Return the open campaigns, or else the latest.
 
         Raise an `RpcError` with the code UNAVAILABLE if the site has no ledger quorum.
         """
-        reply = await self.call_leader(operator.CONFIRM_LEDGER, None, call_timeout_s=LEADER_TIMEOUT_S)
-        return reply.campaign
+        return await self.call_leader(operator.CONFIRM_LEDGER, None, call_timeout_s=LEADER_TIMEOUT_S)
 
     def get_record_key(self) -> bytes:
         """Call `confirm_ledger` first."""
         return derive_record_key(self._network.validator.hello.cluster_id)
 
     async def resolve_campaign(self, campaign: str | None) -> str:
-        """Return `campaign`, or else the ledger's latest. A command uses that name in all its requests."""
+        """Return `campaign`, or else the only open or the latest. A command uses that in all its requests."""
         try:
-            name = campaign or await self.confirm_ledger()
+            names = [campaign] if campaign else await self.confirm_ledger()
         except RpcError as error:
             if error.code != ErrorCode.UNAVAILABLE:
                 raise
             raise RpcError(error.code, f"{error}, so it cannot choose a default for --campaign") from error
-        if name:
-            return name
+        if len(names) > 1:
+            raise InputError(operator.describe_ambiguity(names))
+        if names:
+            return names[0]
         raise UnknownCampaignError(ErrorCode.NOT_FOUND, "no campaign exists yet")
 
     async def submit_campaign(
@@ -246,6 +247,7 @@ class OperatorClient:
             plan.key_columns,
             build_succession_keys(config),
             required_site_count=min(REQUIRED_SITE_COUNT, len(self.cluster.sites)),
+            share=config.share,
         )
         return operator.SubmitRequest(spec, owners, succession, ancestry.campaign_count), contents
 

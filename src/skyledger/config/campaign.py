@@ -23,7 +23,7 @@ from skyledger.config.schema import (
     Section,
     convert_section,
 )
-from skyledger.specs.policy import PolicySpec
+from skyledger.specs.policy import PolicySpec, find_share_problem
 from skyledger.specs.reuse import RerunRule
 from skyledger.system.errors import InputError
 
@@ -39,7 +39,7 @@ COLUMN_KEYS = ("id", "ra", "dec", "band", "mjd", "rotation", "detector", "instru
 
 _SLUG = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _SLUG_RULE = "must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
-SCENARIO_KEYS = ("testbed", "faults")
+SCENARIO_KEYS = ("testbed", "faults", "campaigns")
 
 
 RightAscension = Annotated[float, Meta(ge=0, le=360)]
@@ -197,6 +197,7 @@ class CampaignConfig(Section, frozen=True):
     shares: dict[str, float] = msgspec.field(
         default_factory=lambda: {"lyra": 40.0, "westhaven": 35.0, "northmoor": 25.0}
     )
+    share: float = 1.0  # The campaign's weight among the open ones. `shares` divides it among the sites.
     policy: Policy = Policy()
     output_bytes: OutputSizes = {}
     reuse_from: str | None = None
@@ -210,6 +211,8 @@ class CampaignConfig(Section, frozen=True):
         # The name becomes a directory name on every store.
         if not _SLUG.fullmatch(self.name):
             raise ValueError(f"name = {self.name!r} {_SLUG_RULE}")
+        if problem := find_share_problem(self.share):
+            raise ValueError(problem)
         self._validate_shares()
         self._validate_readable_at()
         self._validate_output_bytes()

@@ -171,11 +171,29 @@ class TestbedConfig(Section, frozen=True):
         )
 
 
+class _CampaignEntry(Section, frozen=True):
+    """An item of `[[campaigns]]`."""
+
+    path: str  # Relative to the scenario file.
+    at_s: Seconds = 0.0
+
+
+class _CampaignEntries(Section, frozen=True):
+    campaigns: tuple[_CampaignEntry, ...] = ()
+
+
+class FurtherCampaign(Section, frozen=True):
+    config: CampaignConfig
+    directory: str
+    at_s: float
+
+
 class Scenario(Section, frozen=True):
     campaign: CampaignConfig
     directory: str  # The scenario file's directory, from which workers import pipeline modules.
     testbed: TestbedConfig = TestbedConfig()
     faults: tuple[Fault, ...] = ()
+    campaigns: tuple[FurtherCampaign, ...] = ()  # They run beside `campaign`, to which the faults refer.
 
     def __post_init__(self) -> None:
         if not 1 <= len(self.sites) <= MAX_SITE_COUNT:
@@ -197,6 +215,8 @@ class Scenario(Section, frozen=True):
             raise ValueError("testbed.workers must give at least one site a worker")
         for index, fault in enumerate(self.faults):
             self._check_fault(f"faults[{index}]", fault)
+        for index, item in enumerate(self.campaigns):
+            self._check_campaign(f"campaigns[{index}]", item)
         if not self.voting_sites:
             raise ValueError("faults: one site must be neither added nor retired, to hold the ledger")
         if len(self.sites) - len(self.list_sites_with(Action.RETIRE_SITE)) < min(2, len(self.sites)):
@@ -205,6 +225,14 @@ class Scenario(Section, frozen=True):
     @property
     def sites(self) -> list[str]:
         return list(self.campaign.shares)
+
+    @property
+    def configs(self) -> list[CampaignConfig]:
+        return [self.campaign, *(item.config for item in self.campaigns)]
+
+    @property
+    def has_user_code(self) -> bool:
+        return any(config.pipeline.synthetic is None for config in self.configs)
 
     @property
     def slot_count(self) -> int:
@@ -234,6 +262,17 @@ class Scenario(Section, frozen=True):
     def _check_site(self, key: str, site: str) -> None:
         if site not in self.sites:
             raise ValueError(f"{key}: {site!r} is not one of the sites in shares: {', '.join(self.sites)}")
+
+    def _check_campaign(self, key: str, item: FurtherCampaign) -> None:
+        config = item.config
+        if sum(other.name == config.name for other in self.configs) > 1:
+            raise ValueError(f"{key}: two campaigns have name = {config.name!r}")
+        if config.reuse_from:
+            raise ValueError(f"{key}: reuse_from requires `skyledger submit`")
+        if config.pipeline.synthetic is None and item.directory != self.directory:
+            raise ValueError(f"{key}.path: workers import from {self.directory}, so the file must be there")
+        for site in config.shares:
+            self._check_site(f"{key}: shares", site)
 
     def _check_fault(self, key: str, fault: Fault) -> None:
         if fault.at_stage is not None:
@@ -277,5 +316,11 @@ def _is_s3_url(text: str) -> bool:
 
 def load_scenario(path: str | Path) -> Scenario:
     document = {key: value for key, value in read_toml(path).items() if key in SCENARIO_KEYS}
-    document.update(campaign=load_campaign(path), directory=str(Path(path).absolute().parent))
+    directory, campaigns = Path(path).absolute().parent, []
+    for entry in convert_document(
+        {"campaigns": document.get("campaigns", ())}, _CampaignEntries, path
+    ).campaigns:
+        file = directory / entry.path
+        campaigns.append(FurtherCampaign(load_campaign(file), str(file.parent), entry.at_s))
+    document.update(campaign=load_campaign(path), directory=str(directory), campaigns=campaigns)
     return convert_document(document, Scenario, path)

@@ -24,6 +24,18 @@ _CAMPAIGN_METRICS = (
     ("underreplicated_blocks", "underreplicated_block_count", "Accepted blocks that are short of copies"),
     ("ledger_writes", "ledger_write_count", "Ledger entries of the campaign"),
 )
+_OPEN_CAMPAIGN_METRICS = (
+    ("open_campaign_share", "share", "The campaign's weight among the open ones"),
+    ("open_campaign_busy_slots", "busy_slot_count", "Slots that have a job of the campaign"),
+    ("open_campaign_jobs", "total_job_count", "Jobs in the campaign"),
+    ("open_campaign_done_jobs", "done_job_count", "The campaign's done jobs, accepted ones included"),
+    ("open_campaign_accepted_jobs", "accepted_job_count", "The campaign's accepted jobs"),
+    (
+        "open_campaign_critical_problems",
+        "critical_problem_count",
+        "Critical problems in the campaign's status",
+    ),
+)
 _SITE_METRICS = (
     ("site_stale", "stale", "1 if the site's last report is stale"),
     ("site_report_age_seconds", "age_s", "Age of the site's last report"),
@@ -66,6 +78,10 @@ def _add_campaign_metrics(create_gauge: Callable[..., Gauge], status: Status) ->
     gauge.labels(status.campaign or "", status.state).set(1)
     for name, field, description in _CAMPAIGN_METRICS:
         create_gauge(name, description).set(getattr(status, field))
+    for name, field, description in _OPEN_CAMPAIGN_METRICS:
+        gauge = create_gauge(name, description, ["campaign"])
+        for campaign in status.open_campaigns:
+            gauge.labels(campaign.name).set(getattr(campaign, field))
     create_gauge("problems", "Problems that need an operator's attention").set(len(status.problems))
     gauge = create_gauge("problems_by_kind", "Problems by severity and kind", ["severity", "kind"])
     for problem in status.problem_details:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import read_plan
@@ -16,13 +17,15 @@ from skyledger.dashboard.rates import RateHistory
 from skyledger.dashboard.shards import classify_shards
 from skyledger.dashboard.skymap import SkyMap, build_sky_map
 from skyledger.dashboard.view import View
+from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.next_steps import describe_next_step
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.jobs import LIST_FAILURES
 from skyledger.protocol.monitoring import GET_SITE_REPORTS
 from skyledger.protocol.operator import CampaignQuery
+from skyledger.protocol.sites import select_reports
 from skyledger.system.clock import get_time
-from skyledger.system.concurrency import gather_results
+from skyledger.system.errors import unwrap_exception_groups
 
 logger = logging.getLogger(__name__)
 
@@ -32,13 +35,24 @@ FAILURE_POLL_INTERVAL_S = 5.0
 
 
 class Poller:
-    def __init__(self, client: OperatorClient) -> None:
+    """Follows the latest campaign, and runs a poller with a `parent` for each other open one."""
+
+    def __init__(self, client: OperatorClient, parent: "Poller | None" = None, name: str = "") -> None:
+        self._parent = parent
+        self._name = name
+        self._children: dict[str, tuple[Poller, asyncio.Task[None]]] = {}
         self.view = View(client.site)
         self.sky_map: SkyMap | None = None
         self._client = client
-        self._follower = LedgerFollower(client)
+        self._follower: LedgerFollower = parent._follower if parent else LedgerFollower(client)
+        self._campaign: Campaign | None = None  # That of `view`.
         self._history = RateHistory()
         self._links = LinkHistory()
+
+    def select_poller(self, campaign: str) -> "Poller":
+        """A campaign that is not open has none, so its page shows the latest."""
+        child, _ = self._children.get(campaign, (self, None))
+        return child
 
     async def run(self) -> None:
         """The steps repeat independently, so that a silent node or a slow read delays no other step."""
@@ -49,10 +63,29 @@ class Poller:
                 await asyncio.sleep(POLL_INTERVAL_S)
 
         steps = self._update_view, self._update_nodes, self._update_sky_map, self._update_failures
-        await gather_results(map(repeat_step, steps))
+        with unwrap_exception_groups():
+            async with asyncio.TaskGroup() as tasks:
+                for step in steps if self._parent else (*steps, partial(self._update_children, tasks)):
+                    tasks.create_task(repeat_step(step))
+
+    async def _update_children(self, tasks: asyncio.TaskGroup) -> None:
+        names = [campaign.name for campaign in self._follower.ledger.list_open_campaigns()[:-1]]
+        for name in self._children.keys() - names:
+            self._children.pop(name)[1].cancel()
+        for name in names:
+            if name not in self._children:
+                child = Poller(self._client, self, name)
+                self._children[name] = child, tasks.create_task(child.run())
+
+    def _get_campaign(self) -> Campaign | None:
+        ledger = self._follower.ledger
+        return ledger.campaigns.get(self._name) if self._parent else ledger.latest_campaign
 
     async def _update_nodes(self) -> None:
-        self.view.registry_nodes = await self._client.poll_registry_nodes(self._client.site)
+        if self._parent:
+            self.view.registry_nodes = self._parent.view.registry_nodes
+        else:
+            self.view.registry_nodes = await self._client.poll_registry_nodes(self._client.site)
 
     async def _update_failures(self) -> None:
         """Tracebacks are too large for the sites' reports, so each site with exhausted jobs is asked."""
@@ -75,7 +108,7 @@ class Poller:
             await asyncio.sleep(FAILURE_POLL_INTERVAL_S)
 
     async def _update_sky_map(self) -> None:
-        campaign = self._follower.ledger.latest_campaign
+        campaign = self._get_campaign()
         if campaign is None:
             return
         name, digest = campaign.name, campaign.spec.plan.digest.hex()
@@ -101,9 +134,11 @@ class Poller:
             self.view.problems = list(find_quorum_problems(self.view.site, self.view.registry_nodes))
 
     async def _poll_leader(self) -> View:
-        client, previous_campaign = self._client, self._follower.ledger.latest_campaign
-        await self._follower.update_ledger(client.site)
-        if (campaign := self._follower.ledger.latest_campaign) is not previous_campaign:
+        client, previous_campaign = self._client, self._campaign
+        if self._parent is None:
+            await self._follower.update_ledger(client.site)
+        campaign = self._campaign = self._get_campaign()
+        if campaign is not previous_campaign:
             self._history = RateHistory()
             if previous_campaign and (campaign is None or campaign.spec != previous_campaign.spec):
                 self.sky_map = None  # After a restore, the same name may have another plan.
@@ -118,6 +153,7 @@ class Poller:
         result.next_step = describe_next_step(status)
         result.links = self._links.update_links(status, now)
         if campaign:
+            reports = select_reports(reports, campaign.name)
             self._history.record_counts(now, view.get_current_done_counts(status))
             result.throughput = view.describe_throughput(status, self._history, now)
             result.plan_digest = campaign.spec.plan.digest.hex()

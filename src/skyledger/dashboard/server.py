@@ -39,11 +39,14 @@ def build_application(poller: Poller) -> web.Application:
     async def get_page(_request: web.Request) -> web.FileResponse:
         return web.FileResponse(STATIC_DIRECTORY / "index.html")
 
-    async def get_view(_request: web.Request) -> web.Response:
-        return web.json_response(body=msgspec.json.encode(poller.view))
+    def select_poller(request: web.Request) -> Poller:
+        return poller.select_poller(name) if (name := request.query.get("campaign")) else poller
 
-    async def get_sky_map(_request: web.Request) -> web.Response:
-        return web.json_response(body=msgspec.json.encode(poller.sky_map))
+    async def get_view(request: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(select_poller(request).view))
+
+    async def get_sky_map(request: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(select_poller(request).sky_map))
 
     async def get_metrics(_request: web.Request) -> web.Response:
         return web.Response(

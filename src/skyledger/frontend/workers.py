@@ -33,19 +33,22 @@ class WorkerRecord:
         """Add the leases of `reply`. A new leader must know them before the worker's next poll lists them."""
         if self.reply is None:
             return self.request
-        granted = (
-            HeldLease(
-                lease.lease_id,
-                lease.block,
-                lease.epoch,
-                lease.jobs,
-                BitMap().serialize(),
-                0.0,
-                lease.resources,
-            )
-            for lease in self.reply.leases
+        replies = {reply.plan.campaign: reply for reply in (self.reply, *self.reply.others) if reply.plan}
+        first, *others = (
+            _add_leases(part, replies[part.campaign]) if part.campaign in replies else part
+            for part in (self.request, *self.request.others)
         )
-        return replace(self.request, leases=(*self.request.leases, *granted))
+        return replace(first, others=tuple(others)) if others else first
+
+
+def _add_leases(request: PollRequest, reply: PollReply) -> PollRequest:
+    granted = (
+        HeldLease(
+            lease.lease_id, lease.block, lease.epoch, lease.jobs, BitMap().serialize(), 0.0, lease.resources
+        )
+        for lease in reply.leases
+    )
+    return replace(request, leases=(*request.leases, *granted), slot_quota=reply.slot_quota)
 
 
 class WorkerTable:

@@ -12,6 +12,7 @@ from skyledger.protocol import control
 from skyledger.protocol.codec import decode_jobs
 from skyledger.protocol.control import AuditRecord, JobSet, SiteAction
 from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.policy import find_share_problem
 from skyledger.specs.stages import Dimension
 
 MAX_TEXT_LENGTH = 1000
@@ -60,6 +61,8 @@ def _find_campaign_refusal(campaign: Campaign, record: AuditRecord) -> str | Non
             return "sites is empty; exclude the jobs whose raw images no site can read"
         case control.SetReadable(planned_sites) if planned_sites not in (campaign.graph.site_sets or [()]):
             return f"the plan has no raw images at exactly the sites {list(planned_sites)}"
+        case control.SetShare(share):
+            return find_share_problem(share)
         case control.UpdatePipeline(pipeline):
             return _find_pipeline_conflict(campaign, pipeline)
     return None
@@ -70,9 +73,9 @@ def _find_prune_refusal(ledger: Ledger, campaign: Campaign) -> str | None:
         return (
             f"campaign {campaign.name!r} is neither published nor superseded; `skyledger cancel` deletes it"
         )
-    latest = ledger.latest_campaign
-    if latest and not latest.is_closed and campaign.name in latest.spec.list_sources():
-        return f"campaign {campaign.name!r} is a source of {latest.name!r}; publish or cancel that first"
+    for other in ledger.list_open_campaigns():
+        if campaign.name in other.spec.list_sources():
+            return f"campaign {campaign.name!r} is a source of {other.name!r}; publish or cancel that first"
     return None
 
 

@@ -66,6 +66,7 @@ class Campaign:
         self.history: list[OwnershipEvent] = []
         self.actions: list[AuditRecord] = []
         self.max_excluded_fraction = spec.policy.max_excluded_fraction
+        self.share = spec.share
         self.unapproved_stages = [stage.name for stage in spec.graph.stages if stage.needs_approval]
         self.priority_shards = BitMap()
         self.is_paused = False
@@ -256,6 +257,8 @@ class Campaign:
                 self.prune_sequence = sequence
             case control.RaiseExclusionLimit(fraction):
                 self.max_excluded_fraction = fraction
+            case control.SetShare(share):
+                self.share = share
             case control.ApproveStage(stage_name):
                 self.unapproved_stages = [name for name in self.unapproved_stages if name != stage_name]
             case control.Prioritize(_, shards):

@@ -27,6 +27,7 @@ from skyledger.protocol.ledger import (
     Rejoin,
     UpgradeCluster,
 )
+from skyledger.protocol.operator import describe_ambiguity
 from skyledger.protocol.records import BlockRecord, MoveReason, OwnershipEvent
 from skyledger.system.version import INITIAL_CLUSTER_VERSION
 
@@ -68,8 +69,12 @@ class LedgerMachine:
         self._raise_version(self._entry_version)
         self.ledger.sequence, self.ledger.leader_token = index, proposal.leader_token
         self.history.record_entry(self.ledger.position)
+        open_campaigns = self.ledger.list_open_campaigns()
         decision = self._decide_proposal(index, proposal)
-        if campaign := self.ledger.latest_campaign:
+        for campaign in open_campaigns:
+            if campaign.is_closed and self._entry_version > 4:
+                campaign.header = replace(campaign.header, closing_sequence=index)
+        for campaign in self.ledger.list_current_campaigns():
             campaign.header = replace(campaign.header, write_count=campaign.header.write_count + 1)
         self.on_change()
         return decision
@@ -148,9 +153,11 @@ class LedgerMachine:
             raise _RefusalError(f"campaign {name!r} does not exist" if name else "no campaign exists yet")
         return campaign
 
-    def _record_event(self, proposal: Proposal, event: control.LedgerEvent, operator: str = "") -> None:
+    def _record_event(
+        self, campaign: Campaign, proposal: Proposal, event: control.LedgerEvent, operator: str = ""
+    ) -> None:
         record = AuditRecord(proposal.time, proposal.site, operator, "", event)
-        self._get_campaign(None).append_action(record, self.ledger.sequence)
+        campaign.append_action(record, self.ledger.sequence)
 
     def _set_site_modes(self, site: str, **values: bool) -> None:
         """Add `site` to, or remove it from, the named fields of `SiteModes`."""
@@ -171,7 +178,7 @@ class LedgerMachine:
                 raise _RefusalError(f"site {site} is retired; `skyledger site add {site}` returns it")
 
     def _create_campaign(self, proposal: Proposal, command: CreateCampaign) -> None:
-        spec, latest = command.spec, self.ledger.latest_campaign
+        spec = command.spec
         if existing := self.ledger.campaigns.get(spec.name):
             if existing.is_abandoned:
                 raise _RefusalError(
@@ -187,10 +194,10 @@ class LedgerMachine:
         self._refuse_if_retired(command.owners)
         if refusal := succession.find_creation_refusal(self.ledger, command):
             raise _RefusalError(refusal)
-        if latest is not None and not latest.is_closed:
-            self._record_event(proposal, control.Superseded(spec.name), spec.submitted_by)
+        if superseded := succession.find_superseded_campaign(self.ledger, command):
+            self._record_event(superseded, proposal, control.Superseded(spec.name), spec.submitted_by)
             self._revoke_blocks(
-                latest, [block for block in latest.records if block not in latest.accepted_blocks]
+                superseded, [block for block in superseded.records if block not in superseded.accepted_blocks]
             )
         campaign = self.ledger.campaigns[spec.name] = Campaign(spec, self.ledger.sequence)
         for block, owner in enumerate(command.owners):
@@ -200,7 +207,7 @@ class LedgerMachine:
         for source in map(self.ledger.campaigns.__getitem__, spec.list_sources()):
             if source.name == command.succession.schema_source and source.catalog_schema:
                 campaign.fix_catalog_schema(source.catalog_schema, self.ledger.sequence)
-        self._record_event(proposal, control.Submitted(), spec.submitted_by)
+        self._record_event(campaign, proposal, control.Submitted(), spec.submitted_by)
 
     def _accept_checkpoint(self, site: str, command: Checkpoint) -> None:
         campaign = self._get_campaign(command.campaign)
@@ -268,22 +275,31 @@ class LedgerMachine:
     def _rejoin_site(self, proposal: Proposal) -> None:
         if proposal.site in self.ledger.site_modes.silent:
             self._set_site_modes(proposal.site, silent=False)
-            self._record_event(proposal, control.Rejoined())
+            for campaign in self.ledger.list_current_campaigns():
+                self._record_event(campaign, proposal, control.Rejoined())
 
     def _commit_action(self, command: CommitAction) -> None:
         campaign, record = self._get_campaign(command.campaign), command.record
-        is_repeated = any(record in each.actions for each in self.ledger.campaigns.values())
+        # A site copies each of its pauses to every campaign that was open at the time.
+        is_local = isinstance(record.action, control.LocalAction)
+        searched = [campaign] if is_local else self.ledger.campaigns.values()
+        is_repeated = any(record in each.actions for each in searched)
         if is_repeated or (campaign.is_cancelled and record.action == control.Cancel()):
             return
         if record.action == control.Prune() and (campaign.is_pruned or campaign.is_cancelled):
             return
+        open_campaigns, audited = self.ledger.list_open_campaigns(), [campaign]
         if isinstance(record.action, control.SiteAction):
             self._refuse_if_retired([record.action.site])
+            audited = open_campaigns if campaign in open_campaigns else audited
+        elif command.campaign is None and len(open_campaigns) > 1:
+            raise _RefusalError(describe_ambiguity([each.name for each in open_campaigns]))
         if refusal := actions.find_refusal(self.ledger, campaign, record):
             raise _RefusalError(refusal)
         if command.aborts_supersession and not campaign.awaits_supersession:
             raise _RefusalError(f"campaign {campaign.name!r} is not paused for a supersession")
-        campaign.append_action(record, self.ledger.sequence)
+        for each in audited:
+            each.append_action(record, self.ledger.sequence)
         match record.action:
             case control.Cancel():
                 self._revoke_campaign(campaign)
@@ -317,6 +333,8 @@ class LedgerMachine:
             raise _RefusalError("; ".join(reasons))
         if (release := campaign.header.release) is None:
             campaign.header = replace(campaign.header, release=command.release, published_at=proposal.time)
-            self._record_event(proposal, control.Published(command.release.root_digest), command.operator)
+            self._record_event(
+                campaign, proposal, control.Published(command.release.root_digest), command.operator
+            )
         elif release != command.release:
             raise _RefusalError(f"campaign {campaign.name!r} is published as {release.root_digest.hex()}")

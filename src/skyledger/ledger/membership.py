@@ -60,7 +60,7 @@ def find_refusal(ledger: Ledger, change: SiteChange) -> str | None:
 
 
 def apply_change(ledger: Ledger, audit_record: AuditRecord, change: SiteChange) -> None:
-    site, modes, latest = change.site, ledger.site_modes, ledger.latest_campaign
+    site, modes = change.site, ledger.site_modes
     is_retired = isinstance(change, RetireSite)
 
     def update_sites(sites: tuple[str, ...], *, includes_site: bool) -> tuple[str, ...]:
@@ -68,7 +68,7 @@ def apply_change(ledger: Ledger, audit_record: AuditRecord, change: SiteChange) 
 
     ledger.site_modes = SiteModes(
         # The new registry ends this fence by itself, with a `Rejoin`, which needs a campaign.
-        silent=update_sites(modes.silent, includes_site=latest is not None and not is_retired),
+        silent=update_sites(modes.silent, includes_site=bool(ledger.campaigns) and not is_retired),
         fenced=update_sites(modes.fenced, includes_site=is_retired),
         drained=update_sites(modes.drained, includes_site=False),
         records=modes.records | {site: SiteRecord(change.incarnation, is_retired=is_retired)},
@@ -77,15 +77,14 @@ def apply_change(ledger: Ledger, audit_record: AuditRecord, change: SiteChange) 
         for record in [campaign.records[block] for block in campaign.held_blocks.get(site, ())]:
             holders = tuple(holder for holder in record.holders if holder != site)
             campaign.put_record(replace(record, holders=holders), ledger.sequence)
-    if latest is None:
-        return
-    latest.append_action(audit_record, ledger.sequence)
-    if blocks := _list_open_blocks(ledger, site):
-        records = [BlockRecord(block, site, latest.records[block].epoch + 1) for block in blocks]
-        for record in records:
-            latest.put_record(record, ledger.sequence)
-        event = OwnershipEvent(audit_record.time, MoveReason.LOSS, site, records, len(latest.actions))
-        latest.append_event(event, ledger.sequence)
+    for campaign in ledger.list_current_campaigns():
+        campaign.append_action(audit_record, ledger.sequence)
+        if blocks := _list_open_blocks(campaign, site):
+            records = [BlockRecord(block, site, campaign.records[block].epoch + 1) for block in blocks]
+            for record in records:
+                campaign.put_record(record, ledger.sequence)
+            event = OwnershipEvent(audit_record.time, MoveReason.LOSS, site, records, len(campaign.actions))
+            campaign.append_event(event, ledger.sequence)
 
 
 def record_formation(ledger: Ledger, site: str, token: str) -> str | None:
@@ -102,7 +101,7 @@ def record_formation(ledger: Ledger, site: str, token: str) -> str | None:
 
 def _find_rebuild_refusal(ledger: Ledger, change: RebuildSite) -> str | None:
     site, fenced_sites = change.site, ledger.site_modes.all_fenced
-    if site not in fenced_sites and _list_open_blocks(ledger, site):
+    if site not in fenced_sites and _count_open_blocks(ledger, site):
         return _describe_missing_fence(site)
     lost_count = _count_dependent_blocks(ledger, site, fenced_sites, 1)
     if lost_count > change.lost_block_count:
@@ -119,8 +118,8 @@ def _find_retirement_refusal(ledger: Ledger, site: str) -> str | None:
         return (
             f"site {site} is in service; drain it, or run `skyledger site fence {site} --yes` if it is gone"
         )
-    if blocks := _list_open_blocks(ledger, site):
-        return f"site {site} still owns {len(blocks):,} unaccepted block(s)"
+    if count := _count_open_blocks(ledger, site):
+        return f"site {site} still owns {count:,} unaccepted block(s)"
     if count := _count_dependent_blocks(ledger, site, ledger.out_of_service_sites, REQUIRED_SITE_COUNT):
         return f"{count:,} accepted block(s) of {site} are not yet at {REQUIRED_SITE_COUNT} other sites"
     return None
@@ -148,6 +147,9 @@ def _has_results(ledger: Ledger, site: str) -> bool:
     return any(campaign.held_blocks.get(site) for campaign in ledger.campaigns.values())
 
 
-def _list_open_blocks(ledger: Ledger, site: str) -> list[int]:
-    latest = ledger.latest_campaign
-    return latest.list_unaccepted_blocks(site) if latest and not latest.is_closed else []
+def _count_open_blocks(ledger: Ledger, site: str) -> int:
+    return sum(len(_list_open_blocks(campaign, site)) for campaign in ledger.campaigns.values())
+
+
+def _list_open_blocks(campaign: Campaign, site: str) -> list[int]:
+    return [] if campaign.is_closed else campaign.list_unaccepted_blocks(site)

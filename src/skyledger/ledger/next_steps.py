@@ -21,4 +21,6 @@ def describe_next_step(status: Status) -> str:
             f"restore the stores and links of {status.observer} and one other site, "
             "and then run `skyledger release publish`"
         )
+    if len(status.open_campaigns) > 1 and status.state in ("running", "paused", "complete"):
+        return f"{_NEXT_STEPS[status.state].removesuffix('`')} --campaign {status.campaign}`"
     return _NEXT_STEPS[status.state]

@@ -52,27 +52,11 @@ def describe_unrunnable_jobs(campaign: Campaign, sites: Sites) -> Iterator[Probl
 
 def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: Sites) -> Iterator[str]:
     """Yield each reason why switching off `site` now would lose work, a copy or the quorum."""
-    report, campaign = reports[site].report, ledger.latest_campaign
-    if campaign and not campaign.is_closed:
-        movable, immovable = split_unaccepted_blocks(campaign, site, sites)
-        done_counts = dict(campaign.iterate_done_blocks(report))
-        if done_job_count := sum(done_counts.values()):
-            yield f"{done_job_count:,} done job(s) are not yet accepted"
-        if movable:
-            yield f"{len(movable):,} block(s) are neither accepted nor given away"
-        if done_job_count and report.failed_job_count:
-            yield f"{report.failed_job_count:,} failed job(s) must be retried or excluded"
-        if done_job_count and (campaign.is_paused or report.capacity.is_paused):
-            yield "started blocks cannot finish during a pause"
-        has_no_workers = report.capacity.is_known and not report.capacity.worker_count
-        partial_count = sum(0 < count < campaign.count_jobs([block]) for block, count in done_counts.items())
-        if partial_count and report.capacity.is_known and not report.capacity.slot_count:
-            yield (
-                f"{partial_count:,} started block(s) cannot finish without a worker (start one at {site}, "
-                f"or run `skyledger site fence {site}` to see the cost of revoking their done jobs)"
-            )
-        if immovable and not (report.is_quiescent or has_no_workers):
-            yield "jobs that only this site can run may still be running"
+    campaigns = ledger.list_open_campaigns()
+    for campaign in campaigns:
+        prefix = f"campaign {campaign.name}: " if len(campaigns) > 1 else ""
+        report = reports[site].report.select_campaign(campaign.name)
+        yield from (prefix + text for text in _describe_unfinished_work(campaign, report, sites))
     # An unavailable site cannot confirm its copies. Once `site` is switched off, that no longer matters.
     excluded_sites = {site} if sites[site].stale else sites.keys() - list_available_sites(sites)
     if block_count := sum(
@@ -101,11 +85,48 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
             yield f"{other} is out of service, and the ledger needs two sites"
 
 
-def estimate_fence_cost(campaign: Campaign, report: SiteReport, sites: Sites) -> FenceCost:
+def _describe_unfinished_work(campaign: Campaign, report: SiteReport, sites: Sites) -> Iterator[str]:
+    site = report.site
+    movable, immovable = split_unaccepted_blocks(campaign, site, sites)
+    done_counts = dict(campaign.iterate_done_blocks(report))
+    if done_job_count := sum(done_counts.values()):
+        yield f"{done_job_count:,} done job(s) are not yet accepted"
+    if movable:
+        yield f"{len(movable):,} block(s) are neither accepted nor given away"
+    if done_job_count and report.failed_job_count:
+        yield f"{report.failed_job_count:,} failed job(s) must be retried or excluded"
+    if done_job_count and (campaign.is_paused or report.capacity.is_paused):
+        yield "started blocks cannot finish during a pause"
+    has_no_workers = report.capacity.is_known and not report.capacity.worker_count
+    partial_count = sum(0 < count < campaign.count_jobs([block]) for block, count in done_counts.items())
+    if partial_count and report.capacity.is_known and not report.capacity.slot_count:
+        yield (
+            f"{partial_count:,} started block(s) cannot finish without a worker (start one at {site}, "
+            f"or run `skyledger site fence {site}` to see the cost of revoking their done jobs)"
+        )
+    if immovable and not (report.is_quiescent or has_no_workers):
+        yield "jobs that only this site can run may still be running"
+
+
+def estimate_fence_cost(ledger: Ledger, report: SiteReport, sites: Sites) -> FenceCost:
     """Return what fencing `report.site` would move and revoke, according to its last report."""
+    costs = [
+        _estimate_campaign_cost(campaign, report.select_campaign(campaign.name), sites)
+        for campaign in ledger.list_open_campaigns()
+    ]
+    is_known = all(cost.lost_job_count is not None for cost in costs)
+    return FenceCost(
+        block_count=sum(cost.block_count for cost in costs),
+        moved_job_count=sum(cost.moved_job_count for cost in costs),
+        lost_job_count=sum(cost.lost_job_count or 0 for cost in costs) if is_known else None,
+        lost_slot_hours=sum((cost.lost_slot_hours or 0.0 for cost in costs), 0.0) if is_known else None,
+        unrunnable_job_count=sum(cost.unrunnable_job_count for cost in costs),
+        report_age_s=sites[report.site].age_s,
+    )
+
+
+def _estimate_campaign_cost(campaign: Campaign, report: SiteReport, sites: Sites) -> FenceCost:
     site, graph, capacity = report.site, campaign.graph, report.capacity
-    if campaign.is_closed:
-        return FenceCost(0, 0, 0, 0.0, 0, sites[site].age_s)
     movable, immovable = split_unaccepted_blocks(campaign, site, list_available_sites(sites))
     revoked = set(movable).union(*(graph.readers[block] for block in movable))  # R7
     lost = [(block, count) for block, count in campaign.iterate_done_blocks(report) if block in revoked]

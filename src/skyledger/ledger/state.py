@@ -1,5 +1,7 @@
 """The ledger's facts. The ledger's replicas and each site's copy are all instances of `Ledger`."""
 
+import math
+
 from skyledger.ledger.campaign import Campaign
 from skyledger.protocol.control import Rejoined, ResumeSite
 from skyledger.protocol.ledger import HistoryPosition, LedgerDelta, SiteModes
@@ -26,8 +28,24 @@ class Ledger:
 
     @property
     def latest_campaign(self) -> Campaign | None:
-        """The only campaign that can be open."""
-        return next(reversed(self.campaigns.values()), None)
+        """The default of a query: the newest open campaign, or else the one that closed last."""
+        return next(reversed(self.list_current_campaigns()), None)
+
+    @property
+    def fence_after_s(self) -> float:
+        """R26: the cluster has one timeout, which a later campaign cannot change."""
+        return next((item.spec.policy.fence_after_s for item in self.list_current_campaigns()), math.inf)
+
+    def list_open_campaigns(self) -> list[Campaign]:
+        """Return them oldest first."""
+        return [campaign for campaign in self.campaigns.values() if not campaign.is_closed]
+
+    def list_current_campaigns(self) -> list[Campaign]:
+        """Return the open campaigns, or else the one that closed last. They record the sites' events."""
+        return (
+            self.list_open_campaigns()
+            or sorted(self.campaigns.values(), key=lambda campaign: campaign.header.closing_sequence)[-1:]
+        )
 
     def list_known_sites(self) -> set[str]:
         """Return the sites that own a block of any campaign, or are drained."""
@@ -35,7 +53,7 @@ class Ledger:
         return {site for site, each in totals if each.job_count}.union(self.site_modes.drained)
 
     def count_returns(self, site: str) -> int:
-        """Return how often `site` has rejoined, or an operator has resumed it."""
+        """Return a number that rises whenever `site` rejoins, or an operator resumes it."""
         resumed, rejoined = ResumeSite(site), Rejoined()
         return sum(
             record.action == resumed or (record.action == rejoined and record.site == site)

@@ -6,18 +6,24 @@ from skyledger.ledger.exclusions import list_operator_exclusions
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.control import ExcludeJobs, Resume
 from skyledger.protocol.ledger import CreateCampaign
+from skyledger.specs.policy import find_share_problem
+
+MAX_OPEN_CAMPAIGNS = 32  # Every poll, reply and site report has a part for each.
+
+
+def find_superseded_campaign(ledger: Ledger, command: CreateCampaign) -> Campaign | None:
+    campaign = ledger.campaigns.get(command.succession.supersedes or "")
+    return campaign if campaign and not campaign.is_closed else None
 
 
 def find_creation_refusal(ledger: Ledger, command: CreateCampaign) -> str | None:
-    latest, succession = ledger.latest_campaign, command.succession
-    if latest is not None and not latest.is_closed:
-        if succession.supersedes != latest.name:
-            return (
-                f"campaign {latest.name!r} is not yet published or cancelled; "
-                "`skyledger submit --supersede` closes it and keeps its accepted results"
-            )
-        if command.resume_count not in (None, sum(record.action == Resume() for record in latest.actions)):
-            return f"campaign {latest.name!r} was resumed after its done jobs were counted; submit again"
+    succession, superseded = command.succession, find_superseded_campaign(ledger, command)
+    if refusal := find_share_problem(command.spec.share) or _find_conflict(ledger, command, superseded):
+        return refusal
+    if superseded:
+        resume_count = sum(record.action == Resume() for record in superseded.actions)
+        if command.resume_count not in (None, resume_count):
+            return f"campaign {superseded.name!r} was resumed after its done jobs were counted; submit again"
     if command.campaign_count not in (0, len(ledger.campaigns)):
         return "another campaign was created during the submission, and may reject results; submit again"
     for name, action_count in succession.exclusion_counts.items():
@@ -43,6 +49,28 @@ def find_source_refusal(name: str, campaign: Campaign | None) -> str | None:
     else:
         return None
     return f"reuse_from: campaign {name!r} {cause}"
+
+
+def _find_conflict(ledger: Ledger, command: CreateCampaign, superseded: Campaign | None) -> str | None:
+    """R26: sources are fixed at creation, and the `rerun` rules of relatives take effect in that order."""
+    others = [campaign for campaign in ledger.list_open_campaigns() if campaign is not superseded]
+    ancestors, remedy = command.spec.list_ancestors(), "closes it and keeps its accepted results"
+    for other in others:
+        if other.name in ancestors or not command.allows_open_campaigns:
+            return (
+                f"campaign {other.name!r} is not yet published or cancelled; "
+                f"`skyledger submit --supersede` {remedy}"
+            )
+        if common_names := sorted(ancestors & other.spec.list_ancestors()):
+            return (
+                f"campaign {other.name!r} also descends from {common_names[0]!r}, and only one descendant "
+                f"may be open; `skyledger submit --supersede --campaign {other.name}` {remedy}"
+            )
+    if others and command.succession.supersedes and not superseded:
+        return f"campaign {command.succession.supersedes!r} was closed during the submission; submit again"
+    if len(others) >= MAX_OPEN_CAMPAIGNS:
+        return f"{len(others)} campaigns are open, which is the limit; publish or cancel one first"
+    return None
 
 
 def _find_sources_refusal(ledger: Ledger, sources: list[str]) -> str | None:

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Annotated
 
+from msgspec.structs import replace
+
 from skyledger.ledger import outages, replicas
 from skyledger.ledger.approval import list_approval_problems
 from skyledger.ledger.campaign import Campaign, SiteTotals
@@ -16,14 +18,16 @@ from skyledger.protocol.ledger import CampaignHeader
 from skyledger.protocol.operator import (
     CampaignListing,
     CampaignState,
+    OpenCampaign,
     SiteStatus,
     SlotUsage,
     StageStatus,
     Status,
+    StoreBytes,
 )
-from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.problems import Problem, ProblemKind, Severity
 from skyledger.protocol.records import MoveReason
-from skyledger.protocol.sites import AgedReport
+from skyledger.protocol.sites import AgedReport, SiteReport, select_reports
 from skyledger.specs.stored import AddedIn
 
 STALE_AFTER_S = 2.0  # An older report is displayed as stale.
@@ -41,9 +45,14 @@ class LedgerSummary(Message, frozen=True):
 
 
 def build_status(
-    ledger: Ledger, campaign: Campaign | None, reports: Mapping[str, AgedReport], observer: str, time: float
+    ledger: Ledger,
+    campaign: Campaign | None,
+    all_reports: Mapping[str, AgedReport],
+    observer: str,
+    time: float,
 ) -> Status:
-    """Return the view of a site that has a ledger quorum. `reports` has every site."""
+    """Return the view of a site that has a ledger quorum. `all_reports` has every site."""
+    reports = select_reports(all_reports, campaign.name if campaign else None)
     done_counts = {
         site: dict(campaign.iterate_done_blocks(aged.report)) if campaign else {}
         for site, aged in reports.items()
@@ -59,7 +68,7 @@ def build_status(
     moved_job_counts = dict(campaign.moved_job_counts) if campaign else {}
     rebalanced_job_count = moved_job_counts.pop(MoveReason.REBALANCE, 0)
     for name in ledger.site_modes.drained:
-        blockers = tuple(outages.describe_drain_blockers(ledger, name, reports, sites))
+        blockers = tuple(outages.describe_drain_blockers(ledger, name, all_reports, sites))
         sites[name].drain, sites[name].drain_blockers = "draining" if blockers else "drained", blockers
     stages = _describe_stages(campaign, done_counts) if campaign else {}
     is_abandoned = campaign is not None and campaign.is_abandoned
@@ -111,8 +120,10 @@ def describe_campaign(
     release = campaign.header.release
     return CampaignListing(
         name=campaign.name,
-        state=_classify_campaign(ledger, campaign, reports),
+        state=_classify_campaign(ledger, campaign, select_reports(reports, campaign.name)),
         is_pruned=campaign.is_pruned,
+        share=campaign.share,
+        fence_after_s=campaign.spec.policy.fence_after_s,
         total_job_count=sum(totals.job_count for totals in campaign.totals.values()),
         accepted_job_count=sum(_count_accepted_jobs(campaign, site) for site in list(campaign.totals)),
         reused_job_count=campaign.results.reused_job_count,
@@ -120,6 +131,26 @@ def describe_campaign(
         sources=campaign.spec.list_sources(),
         superseded_by=campaign.superseded_by,
         reuse_refusal=find_source_refusal(campaign.name, campaign),
+    )
+
+
+def describe_open_campaign(
+    campaign: Campaign, status: Status, reports: Mapping[str, AgedReport]
+) -> OpenCampaign:
+    """`status` is that of `campaign`."""
+    return OpenCampaign(
+        name=campaign.name,
+        state=status.state,
+        share=campaign.share,
+        busy_slot_count=sum(
+            aged.report.capacity.busy_slot_count
+            for aged in select_reports(reports, campaign.name).values()
+            if aged.report.campaign == campaign.name and aged.age_s <= STALE_AFTER_S
+        ),
+        total_job_count=status.total_job_count,
+        accepted_job_count=status.accepted_job_count,
+        done_job_count=status.done_job_count,
+        critical_problem_count=sum(item.severity == Severity.CRITICAL for item in status.problem_details),
     )
 
 
@@ -176,7 +207,7 @@ def _find_problems(
     for name, aged in reports.items():
         if not (sites[name].stale and sites[name].fenced):  # Such a site may never replace its last report.
             reported = ledger.campaigns.get(aged.report.campaign or "")
-            is_obsolete = reported is not None and reported.is_closed
+            is_obsolete = reported is not None and (reported.is_closed or reported is not campaign)
             yield from (
                 item
                 for item in aged.report.problems
@@ -223,6 +254,8 @@ def _describe_site(
     accepted_count = _count_accepted_jobs(campaign, report.site) if campaign else 0
     modes, record = ledger.site_modes, ledger.site_modes.get_record(report.site)
     is_absent = report.incarnation > record.incarnation == 0
+    if campaign and report.campaign not in (None, campaign.name):
+        report = _remove_campaign_counts(report)
     return SiteStatus(
         stale=aged.age_s > STALE_AFTER_S or report.version == (0, 0),
         age_s=round(aged.age_s, 3),
@@ -238,7 +271,7 @@ def _describe_site(
         refused_workers=report.refused_workers,
         failed_job_count=report.failed_job_count,
         worker_count=report.capacity.worker_count,
-        slot_count=report.capacity.slot_count,
+        slot_count=report.capacity.slot_count + report.capacity.other_slot_count,
         store_count=report.capacity.store_count,
         has_enough_stores=report.capacity.store_count >= report.capacity.pack_copies,
         slot_seconds=report.slot_seconds or SlotUsage(),
@@ -254,6 +287,18 @@ def _describe_site(
         incarnation=record.incarnation,
         membership="retired" if record.is_retired else "absent" if is_absent else "member",
         started_stages=report.started_stages,
+    )
+
+
+def _remove_campaign_counts(report: SiteReport) -> SiteReport:
+    return replace(
+        report,
+        refused_job_count=0,
+        refused_workers=(),
+        failed_job_count=0,
+        slot_seconds=None,
+        store_bytes=StoreBytes(),
+        started_stages=(),
     )
 
 

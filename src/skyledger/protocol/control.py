@@ -68,6 +68,10 @@ class SetReadable(Message, frozen=True, tag="set_readable"):
     sites: tuple[str, ...]
 
 
+class SetShare(Message, frozen=True, tag="set_share"):
+    share: float
+
+
 class UpdatePipeline(Message, frozen=True, tag="update_pipeline"):
     pipeline: PipelineSpec
 
@@ -149,6 +153,7 @@ Action = (
     | ApproveStage
     | Prioritize
     | SetReadable
+    | SetShare
     | UpdatePipeline
     | SiteAction
     | LocalAction
@@ -168,7 +173,7 @@ class AuditRecord(Message, frozen=True):
 
 
 class CommitAction(Message, frozen=True, tag="action"):
-    campaign: str | None  # None: the latest.
+    campaign: str | None  # None: the latest. With several open, only a site's action may omit it.
     record: AuditRecord
     # Every copy of a request gets the ledger's first decision. Empty before version 4.
     request_id: Annotated[bytes, AddedIn(4)] = b""

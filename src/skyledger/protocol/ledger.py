@@ -43,6 +43,7 @@ class CreateCampaign(Message, frozen=True, tag="create"):
     request_id: Annotated[bytes, AddedIn(4)] = b""  # See `CommitAction`.
     # The superseded campaign's `Resume` actions before its `PrepareSupersession`. None without that pause.
     resume_count: Annotated[int | None, AddedIn(4)] = None
+    allows_open_campaigns: Annotated[bool, AddedIn(5)] = False  # Earlier entries were refused beside one.
 
 
 class CheckpointBlock(Message, frozen=True):
@@ -166,6 +167,8 @@ class CampaignHeader(Message, frozen=True):
     release: Release | None = None
     published_at: float | None = None
     cancelled_job_counts: dict[str, int] = {}  # Each site's accepted jobs before they were discarded.
+    # The entry that closed it. 0 if that was before version 5, when campaigns closed in creation order.
+    closing_sequence: Annotated[int, AddedIn(5)] = 0
 
 
 class CampaignDelta(Message, frozen=True):

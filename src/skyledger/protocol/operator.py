@@ -1,6 +1,6 @@
 """Between an operator and the registry leader of the operator's site."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Literal, get_args
 
 import msgspec
@@ -39,7 +39,7 @@ class SubmitRequest(Message, frozen=True):
 
 
 class CampaignQuery(Message, frozen=True):
-    campaign: str | None = None  # None: the latest.
+    campaign: str | None = None  # None: the newest open campaign, or else the one that closed last.
 
 
 class SlotUsage(msgspec.Struct, forbid_unknown_fields=True):
@@ -121,6 +121,17 @@ class StageStatus(Message, frozen=True, array_like=False):
     approval: Literal["required", "approved"] | None = None  # None without `needs_approval`.
 
 
+class OpenCampaign(msgspec.Struct, kw_only=True):
+    name: str
+    state: CampaignState
+    share: float
+    busy_slot_count: int  # At the sites that are not stale.
+    total_job_count: int
+    accepted_job_count: int
+    done_job_count: int
+    critical_problem_count: int  # Those of the cluster count for each campaign.
+
+
 class Status(msgspec.Struct, kw_only=True):
     """The global view (R9). `status --json` prints it unchanged."""
 
@@ -155,6 +166,7 @@ class Status(msgspec.Struct, kw_only=True):
     sites: dict[str, SiteStatus]
     degraded_release_sites: list[str] = []  # They have too few stores, but suffice for a publication.
     required_site_count: int = REQUIRED_SITE_COUNT  # That of the campaign's `CampaignSpec`.
+    open_campaigns: list[OpenCampaign] = []  # Oldest first. All other counts are of `campaign` alone.
 
     def get_route(self, site: str, peer_site: str) -> Route | None:
         """Return the worse of the two sites' views of their link, or None if both are stale."""
@@ -236,6 +248,8 @@ class CampaignListing(msgspec.Struct, kw_only=True):
     name: str
     state: CampaignState
     is_pruned: bool
+    share: float = 1.0
+    fence_after_s: float = 0.0  # That of the oldest open campaign holds for all.
     total_job_count: int
     accepted_job_count: int
     reused_job_count: int
@@ -278,6 +292,10 @@ class PublishReply(Message, frozen=True):
     row_accounts: dict[str, RowAccount] = {}  # By table. Empty if the release was built earlier.
 
 
+def describe_ambiguity(open_names: Sequence[str]) -> str:
+    return f"{len(open_names)} campaigns are open; pass --campaign with one of {', '.join(open_names)}"
+
+
 _OPERATOR = (Role.OPERATOR,)
 SUBMIT_CAMPAIGN = Method("campaign.submit", SubmitRequest, type(None), _OPERATOR)
 GET_STATUS = Method("campaign.status", CampaignQuery, Status, _OPERATOR, _OPERATOR, allows_readers=True)
@@ -294,9 +312,9 @@ GET_RECORDS = Method(
     has_large_reply=True,
 )
 LIST_CAMPAIGNS = Method("campaign.list", type(None), list[CampaignListing], _OPERATOR, allows_readers=True)
-# A linearizable read of the ledger. It returns the latest campaign's name once the site's copy is current.
-CONFIRM_LEDGER: Method[None, CampaignQuery] = Method(
-    "ledger.confirm_copy", type(None), CampaignQuery, _OPERATOR, allows_readers=True
+# A linearizable read of the ledger. Once the site's copy is current, it names `list_current_campaigns`.
+CONFIRM_LEDGER: Method[None, list[str]] = Method(
+    "ledger.confirm_copy", type(None), list[str], _OPERATOR, allows_readers=True
 )
 PUBLISH_RELEASE = Method("release.publish", PublishRequest, PublishReply, _OPERATOR)
 PREVIEW_FENCE = Method("site.preview_fence", FenceSite, FenceCost, _OPERATOR)

@@ -37,12 +37,17 @@ class CampaignSpec(Message, frozen=True):
     succession_keys: Annotated[SuccessionKeys | None, AddedIn(4)] = None
     # The sites that must hold a file for R1, R6 and R10. 1 if the cluster had a lone site at submission.
     required_site_count: Annotated[int, AddedIn(5)] = REQUIRED_SITE_COUNT
+    share: Annotated[float, AddedIn(5)] = 1.0  # The weight among open campaigns, until a `SetShare` (R26).
 
     def list_sources(self) -> list[str]:
         return [source.campaign for source in self.reuse.sources] if self.reuse else []
 
     def list_origins(self) -> list[Origin]:
         return list(self.reuse.origins) if self.reuse else []
+
+    def list_ancestors(self) -> set[str]:
+        """Unlike the sources, the origins include pruned campaigns."""
+        return {*self.list_sources(), *(origin.campaign for origin in self.list_origins())}
 
 
 class CatalogSchema(Message, frozen=True):

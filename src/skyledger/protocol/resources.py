@@ -55,12 +55,16 @@ class WorkerCapacity:
     A job without `cores` takes one core, or its slot's share if the worker has more slots than cores.
     """
 
-    def __init__(self, slot_count: int, total: Resources) -> None:
+    def __init__(self, slot_count: int, total: Resources, slot_quota: int | None = None) -> None:
+        """With `slot_quota`, it has only those slots, and their part of the cores and memory."""
         self._slot_count = slot_count
         self._default_core_units = min(slot_count, total.cores)  # A core has `slot_count` units.
         self._slots: float = slot_count
         self._core_units: float = total.cores * slot_count
         self._memory_mib: float = total.memory_mib
+        if slot_quota is not None:
+            self._slots, self._core_units = slot_quota, total.cores * slot_quota
+            self._memory_mib = total.memory_mib * slot_quota / slot_count
 
     def count_fitting_jobs(self, job: Resources) -> float:
         core_units = self._count_core_units(job)
@@ -82,3 +86,10 @@ class WorkerCapacity:
 
 def count_concurrent_jobs(slot_count: int, total: Resources, job: Resources) -> int:
     return int(WorkerCapacity(slot_count, total).count_fitting_jobs(job)) if total.can_hold(job) else 0
+
+
+def count_job_slots(slot_count: int, total: Resources, job: Resources) -> int:
+    """Return the slots that one job counts for in a quota, with those that it leaves without resources."""
+    if not (job.cores or job.memory_mib):
+        return 1
+    return max(1, slot_count // max(1, count_concurrent_jobs(slot_count, total, job)))

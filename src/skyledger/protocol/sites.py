@@ -1,5 +1,6 @@
 """Between the registry leaders of different sites."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -45,6 +46,9 @@ class Capacity(Message, frozen=True):
     awaits_space: bool = False  # It has image jobs, which it starts once a shard is accepted.
     has_down_store: bool = False  # Then its log may keep a release's documents (R10).
     job_bytes: dict[str, JobBytes] = msgspec.field(default_factory=dict)  # By stage, once observed.
+    # With several open campaigns, `slot_count` is what this one would get if it had enough jobs (R26).
+    other_slot_count: int = 0
+    busy_slot_count: int = 0  # The slots that have a job of this campaign.
 
     def can_hold(self, demand: Resources) -> bool:
         return any(size.can_hold(demand) for size in self.worker_sizes)
@@ -115,6 +119,12 @@ class SiteReport(Message, frozen=True):
     is_voter: bool = True
     incarnation: int = 0  # Until the site has reported, that of the cluster file.
     started_stages: tuple[str, ...] = ()
+    # A whole report for each further open campaign, whose `capacity` is that campaign's part of the site.
+    others: tuple["SiteReport", ...] = ()
+
+    def select_campaign(self, name: str | None) -> "SiteReport":
+        """Without a report about `name`, return the latest campaign's, whose `campaign` shows that."""
+        return next((report for report in self.others if report.campaign == name), self)
 
     def sum_received_bytes(self, source_site: str) -> int:
         counters = self.inbound_links.get(source_site, {})
@@ -125,6 +135,13 @@ class AgedReport(Message, frozen=True):
     report: SiteReport
     age_s: float
     sender_time: float | None = None  # The monotonic clock that measured `age_s`, in replies to other sites.
+
+
+def select_reports(reports: Mapping[str, AgedReport], campaign: str | None) -> dict[str, AgedReport]:
+    return {
+        site: AgedReport(aged.report.select_campaign(campaign), aged.age_s) if aged.report.others else aged
+        for site, aged in reports.items()
+    }
 
 
 class Offer(Message, frozen=True):

@@ -135,6 +135,14 @@ class PollRequest(Message, frozen=True):
     excluded_probe_ids: tuple[int, ...] = ()  # The latest probe leases whose job raised `ExcludeJob`.
     record_check: RecordCheckState | None = None  # The latest check that the worker has received.
     stages: tuple[str, ...] = ()  # The worker runs only the stages with these names. Empty means all.
+    announced_campaign: str | None = None  # The subject of `announced`, which may still be loading.
+    slot_quota: int | None = None  # That of the latest reply.
+    # A whole poll for each further campaign (R26). Only this one's sequences, hold and `is_final` count.
+    others: tuple["PollRequest", ...] = ()
+
+    @property
+    def subject(self) -> str | None:
+        return self.campaign or self.announced_campaign
 
     @property
     def has_events(self) -> bool:
@@ -142,13 +150,23 @@ class PollRequest(Message, frozen=True):
         return bool(self.samples or self.unreadable_blocks or self.memory_requests)
 
     def remove_events(self) -> "PollRequest":
+        poll = (
+            replace(self, others=tuple(map(PollRequest.remove_events, self.others))) if self.others else self
+        )
         return (
-            replace(self, samples=(), unreadable_blocks=(), memory_requests=()) if self.has_events else self
+            replace(poll, samples=(), unreadable_blocks=(), memory_requests=()) if self.has_events else poll
         )
 
     def merge_events(self, earlier: "PollRequest") -> "PollRequest":
         """Add the events of `earlier`, which the leader has not received."""
-        if not earlier.has_events:
+        if not (self.others or earlier.others):
+            return self._merge_own_events(earlier)
+        parts = {part.campaign: part for part in (earlier, *earlier.others)}
+        first, *others = (part._merge_own_events(parts.get(part.campaign)) for part in (self, *self.others))
+        return replace(first, others=tuple(others))
+
+    def _merge_own_events(self, earlier: "PollRequest | None") -> "PollRequest":
+        if earlier is None or not earlier.has_events or earlier.campaign != self.campaign:
             return self
         return replace(
             self,
@@ -167,6 +185,9 @@ class PollReply(Message, frozen=True):
     recalled_lease_ids: tuple[int, ...] = ()  # The worker returns the unstarted jobs of these leases.
     file_check: FileCheck | None = None
     record_check: RecordCheck | None = None
+    slot_quota: int | None = None  # The slots that the campaign's jobs may occupy. None means all.
+    # One part for each further running campaign, without a `pipeline`. The worker ends any other campaign.
+    others: tuple["PollReply", ...] = ()
 
 
 class FrontEndReply(Message, frozen=True):
@@ -262,6 +283,7 @@ class ReportRequest(Message, frozen=True):
     leased_exclusions: tuple[LeasedExclusion, ...] = ()
     pack_copies: int | None = None  # How many copies of each pack the worker stored. None without an upload.
     record_detail: RecordDetail = RecordDetail.FULL
+    campaign: str | None = None  # The subject of `cancelled_slot_seconds`.
 
     @property
     def size(self) -> int:

@@ -52,6 +52,7 @@ class RegistryMachine:
         self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry in the site's log.
         self.ledger = Ledger()
         self.campaigns: dict[str, SiteCampaign] = {}
+        self.current_campaigns: list[SiteCampaign] = []  # See `Ledger.list_current_campaigns`.
         self.workers: set[str] = set()
         self.audited_tokens: dict[str, int] = {}
         self.is_paused = False  # By the site's own operator, for every campaign.
@@ -70,7 +71,8 @@ class RegistryMachine:
 
     @property
     def latest_campaign(self) -> SiteCampaign | None:
-        return next(reversed(self.campaigns.values()), None)
+        """See `Ledger.latest_campaign`."""
+        return next(reversed(self.current_campaigns), None)
 
     @property
     def history_token(self) -> int:
@@ -161,8 +163,8 @@ class RegistryMachine:
                 self.is_paused = is_paused
                 if read_version(data) > 3:  # Earlier builds applied a delayed copy again.
                     self._recent_pauses = [*self._recent_pauses, entry][-MAX_SITE_PAUSES:]
-                if self.latest_campaign:
-                    self.latest_campaign.record_site_pause(entry)
+                for current in self.current_campaigns:
+                    current.record_site_pause(entry)
         self.cluster_version = max(self.cluster_version, read_version(data))
         for observer in self.observers:
             observer(entry)
@@ -201,6 +203,7 @@ class RegistryMachine:
             name: SiteCampaign(self.site, self.ledger.campaigns[name], campaign_state)
             for name, campaign_state in state.campaigns.items()
         }
+        self._find_current_campaigns()
         self.workers = set(state.workers)
         self.audited_tokens = state.audited_tokens
         self.is_paused = state.is_paused
@@ -243,3 +246,7 @@ class RegistryMachine:
                 self.campaigns[name] = SiteCampaign(self.site, records, state)
             for audit_record in records.actions[action_counts.get(name, 0) :]:
                 self.campaigns[name].record_action(audit_record.action)
+        self._find_current_campaigns()
+
+    def _find_current_campaigns(self) -> None:
+        self.current_campaigns = [self.campaigns[item.name] for item in self.ledger.list_current_campaigns()]

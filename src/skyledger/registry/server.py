@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.ledger.machine import LedgerMachine
@@ -23,6 +24,7 @@ from skyledger.protocol import (
 from skyledger.raft.group import RaftGroup
 from skyledger.registry.entries import decode_completion
 from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.reusing import read_source_blocks
 from skyledger.registry.leader.services import LeaderServices
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.spool import RowSpool
@@ -76,9 +78,11 @@ class RegistryServer:
         self._route_to_leader(sites.GET_REPORTS, lambda services: services.reporter.get_reports)
         self._route_to_leader(sites.OFFER_BLOCK, lambda services: services.controller.receive_offer)
         self._route_to_leader(sites.CONFIRM_FILES, lambda services: services.publisher.confirm_files)
-        self._route_to_leader(reuse.READ_SOURCE_BLOCKS, lambda services: services.reuser.read_source_blocks)
         self._route_to_leader(
-            software.FIND_REUSE_OBSTACLES, lambda services: services.reuser.verifier.preview_obstacles
+            reuse.READ_SOURCE_BLOCKS, lambda services: partial(read_source_blocks, services.context)
+        )
+        self._route_to_leader(
+            software.FIND_REUSE_OBSTACLES, lambda services: services.verifier.preview_obstacles
         )
         self._route_to_leader(trace.QUERY_ROWS, lambda services: services.row_router.query_rows)
         self._route_to_leader(operator.SUBMIT_CAMPAIGN, lambda services: services.publisher.submit_campaign)

@@ -7,6 +7,13 @@ from msgspec import Meta
 from skyledger.specs.stored import AddedIn, StoredMap
 
 POLICY_REASON_PREFIX = "on_exhausted: "  # Starts the reason of each exclusion that the policy makes.
+MIN_SHARE, MAX_SHARE = 1e-3, 1e6
+
+
+def find_share_problem(share: float) -> str | None:
+    if MIN_SHARE <= share <= MAX_SHARE:
+        return None
+    return f"share = {share:g}; expected a weight from {MIN_SHARE:g} to {MAX_SHARE:,.0f}"
 
 
 class PolicySpec(StoredMap, frozen=True):

@@ -13,6 +13,9 @@ class EventSource(Generic[*ArgumentsT]):
     def add_callback(self, callback: Callable[[*ArgumentsT], object]) -> None:
         self._callbacks.append(callback)
 
+    def remove_callback(self, callback: Callable[[*ArgumentsT], object]) -> None:
+        self._callbacks = [item for item in self._callbacks if item != callback]  # `emit` may be running.
+
     def emit(self, *arguments: *ArgumentsT) -> None:
         for callback in self._callbacks:
             callback(*arguments)

@@ -214,7 +214,13 @@ def _build_cluster(
         site: SiteConfig(
             registry=tuple(allocate_address() for _ in range(scenario.testbed.registry_nodes)),
             stores=tuple(allocate_address() for _ in range(scenario.testbed.store_nodes)),
-            allowed_pipelines=resolve_pipeline(scenario.campaign.pipeline).list_permissions(),
+            allowed_pipelines=tuple(
+                dict.fromkeys(
+                    item
+                    for config in scenario.configs
+                    for item in resolve_pipeline(config.pipeline).list_permissions()
+                )
+            ),
             storage=_get_storage_url(scenario, paths, site),
             incarnation=int(site not in scenario.initial_sites),
         )
@@ -239,7 +245,7 @@ def _iterate_worker_cores(scenario: Scenario) -> Iterator[int]:
     """Yield a core for each worker, unless cores are too few or a user's pipeline might use several."""
     cores = sorted(os.sched_getaffinity(0))
     worker_count = sum(scenario.testbed.count_processes(site, Role.WORKER) for site in scenario.sites)
-    if scenario.campaign.pipeline.synthetic is not None and worker_count < len(cores):
+    if not scenario.has_user_code and worker_count < len(cores):
         yield from random.sample(cores, worker_count)  # Random, because other testbeds may be running.
 
 
@@ -261,7 +267,7 @@ def _start_node(
             settings["worker_count"] = min(
                 pack_size, scenario.testbed.count_nodes(site, role) - index * pack_size
             )
-        if scenario.campaign.pipeline.synthetic is None:
+        if scenario.has_user_code:
             settings["pipeline_path"] = Path(scenario.directory)
     elif role == Role.REGISTRY:
         settings["runtime_directory"] = runtime_directory

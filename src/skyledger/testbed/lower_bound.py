@@ -9,6 +9,8 @@ import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from skyledger.config.cluster import LEDGER_SITE_COUNT, Role
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Action, Fault, FaultRole, Scenario
@@ -37,6 +39,32 @@ def compute_lower_bound(scenario: Scenario, job_counts: Mapping[str, int]) -> fl
     divisions = stages.list_stretches(), [list(job_counts)]
     bound_s = max(_Timeline(scenario, stages).run_stretches(stretches) for stretches in divisions)
     return bound_s if math.isfinite(bound_s) else None
+
+
+def compute_work_seconds(scenario: Scenario, job_counts: Mapping[str, Mapping[str, int]]) -> dict[str, float]:
+    """Return the slot-seconds of each synthetic campaign. `job_counts` is by campaign and stage."""
+    return {
+        config.name: config.pipeline.synthetic.compute_slot_seconds(job_counts[config.name])
+        for config in scenario.configs
+        if config.pipeline.synthetic
+    }
+
+
+def compute_shared_bound(scenario: Scenario, job_counts: Mapping[str, Mapping[str, int]]) -> float | None:
+    """With `[[campaigns]]`: the larger of the first one's bound, and all work as it is submitted.
+
+    The second counts only the faults with `at_s`, since the others depend on the division of the slots.
+    """
+    name, synthetic = scenario.campaign.name, scenario.campaign.pipeline.synthetic
+    if synthetic is None or (first_bound_s := compute_lower_bound(scenario, job_counts[name])) is None:
+        return None
+    timed = replace(scenario, faults=tuple(fault for fault in scenario.faults if fault.at_s is not None))
+    timeline = _Timeline(timed, _StageModel(scenario, synthetic, job_counts[name]))
+    start_times_s = {name: 0.0} | {item.config.name: item.at_s for item in scenario.campaigns}
+    work = sorted(
+        (start_times_s[key], work_s) for key, work_s in compute_work_seconds(scenario, job_counts).items()
+    )
+    return bound_s if math.isfinite(bound_s := max(first_bound_s, timeline.run_work(work))) else None
 
 
 class _StageModel:
@@ -124,6 +152,13 @@ class _Timeline:
             self._now_s = max(
                 self._now_s, started_at_s + max(chain_s, self._compute_transfer_seconds(stretch))
             )
+        return self._now_s
+
+    def run_work(self, items: list[tuple[float, float]]) -> float:
+        """Each item has a start time, in ascending order, and slot-seconds."""
+        for start_s, work_s in items:
+            self._now_s = max(self._now_s, start_s)
+            self._run_jobs(self._done_job_count + 1, work_s)
         return self._now_s
 
     def _compute_interrupted_seconds(self, fault: Fault, stage: str) -> float:

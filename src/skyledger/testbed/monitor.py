@@ -31,6 +31,7 @@ class StatusMonitor:
     def __init__(self, operators: Mapping[str, OperatorClient], log_path: Path) -> None:
         self.statuses: dict[str, Status] = {}  # The last answer of each site.
         self.errors: dict[str, RpcError] = {}  # For the sites whose last poll failed.
+        self.campaign: str | None = None  # Set to follow that one if later campaigns are submitted.
         self.peak_unaccepted_job_count = 0
         self.stage_starts: dict[str, StageStart] = {}  # By stage: the first one that a poll has shown.
         self._operators = operators
@@ -79,9 +80,13 @@ class StatusMonitor:
 
     async def _poll_site(self, site: str, log: BinaryIO) -> None:
         logged_state, logged_at = "none", get_time()
+        name = None  # Until the site knows the campaign, a query with its name would fail.
         while True:
             try:
-                status = await self._operators[site].get_status(timeout_s=STATUS_TIMEOUT_S)
+                status = await self._operators[site].get_status(name, timeout_s=STATUS_TIMEOUT_S)
+                if self.campaign and status.campaign not in (None, self.campaign):
+                    name = self.campaign
+                    continue
             except RpcError as error:
                 self.errors[site] = error
             else:

@@ -13,6 +13,7 @@ from skyledger.system.errors import InputError
 from skyledger.testbed.disks import remove_path
 
 CLUSTER_MARKER = "created-by-run"  # Not hidden, so that `rm cluster/*` removes it.
+RELEASES_MARKER = ".created-by-run"  # No campaign has this name.
 
 _LOG_NAME = re.compile(r"(.+-(registry|store|worker)-\d+|link-.+-.+)\.log")
 
@@ -24,6 +25,7 @@ class OutputPaths:
         self.release = self.directory / "release"
         self.new_release = self.directory / "new-release"
         self.previous_release = self.directory / "previous-release"
+        self.other_releases = self.directory / "other-releases"  # Those of `[[campaigns]]`, by name.
         self.report = self.directory / "report.json"
         self.status_log = self.directory / "status.jsonl"
         self.logs = self.directory / "logs"
@@ -39,6 +41,10 @@ class OutputPaths:
         """The marker distinguishes it from a deployment, which has the same files."""
         self.cluster.mkdir()
         (self.cluster / CLUSTER_MARKER).touch()
+
+    def create_releases_directory(self) -> None:
+        self.other_releases.mkdir()
+        (self.other_releases / RELEASES_MARKER).touch()
 
     def remove_cluster_directory(self) -> None:
         """Remove the marker last, so that the next run finishes an interrupted removal."""
@@ -65,6 +71,7 @@ class OutputPaths:
         }
         is_owned = {
             self.cluster: (self.cluster / CLUSTER_MARKER).exists(),
+            self.other_releases: (self.other_releases / RELEASES_MARKER).exists(),
             self.logs: True,  # Only the processes' logs are deleted.
             self.status_log: True,
             self.report: {"format_version", "makespan_s"} <= report.keys(),
@@ -83,7 +90,7 @@ class OutputPaths:
 
     def remove_earlier_results(self) -> None:
         self.remove_earlier_report()
-        for path in (self.new_release, self.status_log):
+        for path in (self.new_release, self.other_releases, self.status_log):
             remove_path(path)
         for path in self.logs.glob("*"):
             if _LOG_NAME.fullmatch(path.name):

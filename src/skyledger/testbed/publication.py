@@ -5,7 +5,7 @@ import logging
 from functools import partial
 
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.operator import FINAL_STATES
+from skyledger.protocol.operator import FINAL_STATES, Status
 from skyledger.protocol.records import Release
 from skyledger.protocol.software import MIXTURE_REMEDY, Waivers
 from skyledger.release.export import export_release
@@ -28,11 +28,14 @@ _RUN_REMEDY = (
 class Publisher:
     """Retries without a limit of its own; the run's timeout bounds it."""
 
-    def __init__(self, testbed: Testbed, monitor: StatusMonitor) -> None:
+    def __init__(self, testbed: Testbed, monitor: StatusMonitor, campaign: str | None = None) -> None:
+        """`campaign` defaults to the scenario's own, which `monitor` follows."""
         self._retries = RetryPolicy(logger.info)
         self._testbed = testbed
         self._monitor = monitor
-        self._campaign = testbed.scenario.campaign.name
+        self._campaign = campaign or testbed.scenario.campaign.name
+        self._is_main = self._campaign == testbed.scenario.campaign.name
+        self._listing_sites: set[str] = set()  # They have listed the campaign as open.
         self._failure_counts = dict.fromkeys(testbed.scenario.sites, 0)
 
     @property
@@ -49,12 +52,13 @@ class Publisher:
                 await self._handle_failure("publication", site, error)
 
     async def export_campaign(self) -> ReleaseSummary:
+        paths = self._testbed.paths
         while True:
             site = await self._monitor.wait_until(self._select_export_site)
             try:
                 summary = await export_release(
                     self._testbed.operators[site],
-                    self._testbed.paths.new_release,
+                    paths.new_release if self._is_main else paths.other_releases / self._campaign,
                     self._campaign,
                     open_client=partial(
                         open_site_operator,
@@ -63,7 +67,8 @@ class Publisher:
                         site,
                     ),
                 )
-                self._testbed.paths.install_new_release()
+                if self._is_main:
+                    paths.install_new_release()
                 return summary
             except RpcError as error:
                 await self._handle_failure("export", site, error)
@@ -74,7 +79,18 @@ class Publisher:
 
     def _list_publication_sites(self) -> list[str]:
         statuses = self._monitor.statuses
-        return [site for site in self._monitor.list_live_sites() if statuses[site].state in FINAL_STATES]
+        return [site for site in self._monitor.list_live_sites() if self._is_final(statuses[site])]
+
+    def _is_final(self, status: Status) -> bool:
+        if self._is_main:
+            return status.state in FINAL_STATES
+        states = {item.name: item.state for item in status.open_campaigns}
+        if self._campaign in states:
+            self._listing_sites.add(status.observer)
+        # An attempt whose reply was lost may have published it.
+        return (
+            states.get(self._campaign, "published") in FINAL_STATES and status.observer in self._listing_sites
+        )
 
     def _select_export_site(self) -> str | None:
         statuses = self._monitor.statuses

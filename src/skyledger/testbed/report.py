@@ -13,7 +13,7 @@ from skyledger.protocol.operator import SiteStatus, SlotUsage, Status, StoreByte
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.testbed.cluster import Testbed
 from skyledger.testbed.faults import FaultRecord
-from skyledger.testbed.lower_bound import compute_lower_bound
+from skyledger.testbed.lower_bound import compute_lower_bound, compute_shared_bound, compute_work_seconds
 
 REPORT_FORMAT_VERSION = 1
 UTILIZATION_PHASES = {"done_15_percent_at_s": 0.15, "done_80_percent_at_s": 0.8}
@@ -24,6 +24,15 @@ class RoleUsage(msgspec.Struct):
     cpu_s: float  # The total over the role's processes, start-up included.
     max_cpu_s: float  # The CPU time of the busiest process.
     peak_rss_bytes: int  # The peak of the largest process.
+
+
+class CampaignReport(msgspec.Struct, kw_only=True):
+    published: bool = False
+    release: str | None = None
+    verified: bool | None = None
+    submitted_at_s: float = 0.0  # Since the start of the run's `makespan_s`.
+    makespan_s: float | None = None  # From `submitted_at_s`, which precedes the planning.
+    job_counts: dict[str, int] = {}
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -72,6 +81,7 @@ class Report(msgspec.Struct, kw_only=True):
     peak_file_count: int = 0
     file_count: int = 0
     faults: list[FaultRecord] = []
+    campaigns: dict[str, CampaignReport] = {}  # The scenario's own comes first.
 
     def record_statuses(self, latest: Status, statuses: Mapping[str, Status]) -> None:
         """Take the ledger's counters from `latest`, and each site's from its own entry in `statuses`."""
@@ -100,6 +110,9 @@ class Report(msgspec.Struct, kw_only=True):
         """Derive the figures that depend on the makespan."""
         if not self.makespan_s:
             return
+        if scenario.campaigns:
+            self._record_shared_rates(scenario, self.makespan_s)
+            return
         self.accepted_jobs_per_s = self.accepted_job_count / self.makespan_s
         self.slot_seconds["idle"] = self.slot_count * self.makespan_s - sum(self.slot_seconds.values())
         if self.job_counts:
@@ -111,6 +124,16 @@ class Report(msgspec.Struct, kw_only=True):
             start_share, end_share = UTILIZATION_PHASES.values()
             if end_s > start_s:
                 self.utilization = (end_share - start_share) * self.ideal_s / (end_s - start_s)
+
+    def _record_shared_rates(self, scenario: Scenario, makespan_s: float) -> None:
+        job_counts = {name: item.job_counts for name, item in self.campaigns.items()}
+        if not all(item.published for item in self.campaigns.values()):
+            return
+        self.accepted_jobs_per_s = sum(sum(counts.values()) for counts in job_counts.values()) / makespan_s
+        if not scenario.has_user_code:
+            self.ideal_s = sum(compute_work_seconds(scenario, job_counts).values()) / scenario.slot_count
+            self.efficiency = self.ideal_s / makespan_s
+            self.lower_bound_s = compute_shared_bound(scenario, job_counts)
 
     def record_resources(self, testbed: Testbed) -> None:
         """Call this after the testbed has stopped: a process's CPU time is known once it has exited."""

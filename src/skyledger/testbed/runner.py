@@ -18,15 +18,16 @@ from skyledger.protocol.operator import Status
 from skyledger.protocol.software import derive_record_key
 from skyledger.release.verify import verify_release
 from skyledger.system.clock import get_time
-from skyledger.system.concurrency import TaskStarter, open_background_tasks
+from skyledger.system.concurrency import TaskStarter, gather_results, open_background_tasks
 from skyledger.system.errors import InputError, ReleaseRefusedError, SkyledgerError
+from skyledger.testbed.campaigns import CampaignRun
 from skyledger.testbed.cluster import DEFAULT_OPTIONS, Testbed, TestbedOptions, open_testbed
 from skyledger.testbed.faults import FaultInjector
 from skyledger.testbed.monitor import StatusMonitor
 from skyledger.testbed.output import OutputPaths, lock_output_directory
 from skyledger.testbed.ports import LOOPBACK_HOST
 from skyledger.testbed.publication import Publisher
-from skyledger.testbed.report import UTILIZATION_PHASES, Report
+from skyledger.testbed.report import UTILIZATION_PHASES, CampaignReport, Report
 
 logger = logging.getLogger(__name__)
 
@@ -72,18 +73,23 @@ def report_failed_start(output_directory: Path, error: SkyledgerError) -> None:
 def verify_output(report: Report, output_directory: Path) -> None:
     """Verify the exported release, add the result to report.json, and raise `SkyledgerError` if it fails."""
     paths = OutputPaths(output_directory)
+    lines = []
     with _time_phase(report, "verify_s"):
-        problems = verify_release(paths.release).problems
-    report.verified = not problems
-    if problems:
-        report.error = "\n  ".join((f"{paths.release} failed verification:", *problems))
+        for name, item in (report.campaigns or {report.campaign: CampaignReport()}).items():
+            directory = paths.release if name == report.campaign else paths.other_releases / name
+            if problems := verify_release(directory).problems:
+                lines += [f"{directory} failed verification:", *problems]
+            item.verified = not problems
+    report.verified = not lines
+    if lines:
+        report.error = "\n  ".join(lines)
     report.write_json(paths.report)
-    if problems:
+    if lines:
         raise SkyledgerError(report.error)
 
 
 class ScenarioRun:
-    """Drives one campaign on a started testbed."""
+    """Drives the campaigns on a started testbed."""
 
     def __init__(
         self, testbed: Testbed, show_progress: ProgressCallback | None = None, serve_dashboards: bool = False
@@ -97,6 +103,12 @@ class ScenarioRun:
         self._injector = FaultInjector(testbed, self.monitor)
         self._publisher = Publisher(testbed, self.monitor)
         self._started_at = 0.0
+        self.monitor.campaign = self.report.campaign
+        self._runs = [CampaignRun(testbed, self.monitor, item) for item in self._scenario.campaigns]
+        self._own_report = CampaignReport()
+        self.report.campaigns = {self.report.campaign: self._own_report} | {
+            run.name: run.report for run in self._runs
+        }
 
     async def execute_phases(self) -> None:
         try:
@@ -168,7 +180,8 @@ class ScenarioRun:
                 await self._submit_campaign()
                 start_task(self._injector.run())
                 progress_task = start_task(self._track_progress())
-                await self._publish_release()
+                runs = (run.run(self._started_at) for run in self._runs)
+                await gather_results([self._publish_release(), *runs])
             finally:
                 self.report.makespan_s = get_time() - self._started_at
             progress_task.cancel()
@@ -178,6 +191,10 @@ class ScenarioRun:
             logger.info("published release %s after %.1f s", self.report.release, self.report.makespan_s)
             with _time_phase(self.report, "export_s"):
                 self.report.row_accounts = (await self._publisher.export_campaign()).row_accounts or {}
+                if self._runs:
+                    self._testbed.paths.create_releases_directory()
+                for run in self._runs:
+                    await run.publisher.export_campaign()
         await asyncio.gather(self._wait_for_final_counters(), self._testbed.sample_disk_usage())
 
     @contextlib.asynccontextmanager
@@ -211,7 +228,7 @@ class ScenarioRun:
             plan = replace(plan, pipeline=pin_pipeline(plan.pipeline, self._scenario.directory, record_key))
         self.report.image_job_count = plan.graph.image_job_count
         self.report.patch_job_count = plan.graph.patch_job_count
-        self.report.job_counts = plan.graph.stage_job_counts
+        self.report.job_counts = self._own_report.job_counts = plan.graph.stage_job_counts
         with _time_phase(self.report, "submit_s"):
             await self._testbed.operators[self._scenario.voting_sites[0]].submit_campaign(campaign, plan)
         *counts, last_count = (f"{count} {stage} jobs" for stage, count in self.report.job_counts.items())
@@ -226,6 +243,8 @@ class ScenarioRun:
         with _time_phase(self.report, "publish_s"):
             release = await self._publisher.publish_campaign()
         self.report.published, self.report.release = True, release.root_digest.hex()
+        self._own_report.published, self._own_report.release = True, self.report.release
+        self._own_report.makespan_s = get_time() - self._started_at
 
     async def _track_progress(self) -> None:
         await self.monitor.wait_until(lambda: self.monitor.progress > 0)

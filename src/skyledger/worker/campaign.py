@@ -100,6 +100,9 @@ class CampaignRunner:
         async with aclosing(self._stager):
             await self._slots.run()
 
+    def release_slots(self) -> None:
+        self._slots.release_slots()
+
     def start_drain(self) -> None:
         self._is_draining = True
         self._slots.runner.start_drain()
@@ -127,6 +130,7 @@ class CampaignRunner:
             problem=request.problem or delivery_problem or self._versions.problem,
             backlog=self._outbox.find_backlog(),
             file_check=self._file_checker.state,
+            slot_quota=self._slots.slot_quota,
             stages=select_stages(self._versions.spec, self._context.stage_names),
         )
 
@@ -138,6 +142,8 @@ class CampaignRunner:
             self._slots.drop_cancelled_jobs()
         if recalled := set(filter(None, map(self._table.leases.get, reply.recalled_lease_ids))):
             self._return_unstarted_jobs(recalled.__contains__)
+        if reply.slot_quota != self._slots.slot_quota:
+            self._set_quota(reply.slot_quota)
         versions, hash_spec = self._versions, partial(hash_pipeline, self._plan_file)
         if reply.pipeline is not None and hash_spec(reply.pipeline) != hash_spec(versions.spec):
             versions.reload_pipeline(reply.pipeline)
@@ -219,6 +225,16 @@ class CampaignRunner:
 
     def record_contradiction(self, pipeline: Pipeline, stage_name: str, record: Record) -> None:
         self._versions.record_contradiction(pipeline, stage_name, record)
+
+    def _set_quota(self, slot_quota: int | None) -> None:
+        """Queued jobs that would now wait much longer than their lease assumed go back to the leader."""
+        previous = self._context.slot_count if self._slots.slot_quota is None else self._slots.slot_quota
+        self._slots.slot_quota = slot_quota
+        if slot_quota is not None and 2 * slot_quota <= previous:
+            unfinished_count = sum(lease.unfinished_count for lease in self._table.leases.values())
+            if unfinished_count > slot_quota:
+                self._return_unstarted_jobs()
+        self._slots.review_queue()
 
     def _return_unstarted_jobs(self, is_selected: Callable[[LeaseState], bool] = lambda _: True) -> None:
         for lease in filter(is_selected, self._preparations):

@@ -1,7 +1,7 @@
-"""What the parts of a worker share across campaigns."""
+"""What the parts of a worker share. Each campaign has a copy with its own `faults` and `loader`."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from skyledger.net.leader import LeaderClient
@@ -18,6 +18,7 @@ from skyledger.worker.loading import CampaignLoader
 from skyledger.worker.polling import Poller
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.row_replication import RowReplicator
+from skyledger.worker.shared_slots import SharedSlots
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,6 +42,7 @@ class WorkerContext:
     shared_runner: AttemptRunner | None  # Runs the jobs of all workers, if the process has several.
     get_cluster_id: Callable[[], str | None]
     stage_names: tuple[str, ...] = ()  # From `--stages`. Empty means all.
+    shared_slots: SharedSlots = field(default_factory=SharedSlots)
 
     @property
     def variable_key(self) -> bytes:

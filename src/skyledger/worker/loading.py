@@ -1,11 +1,14 @@
 """Loads a plan and a pipeline version once for all workers of a process."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import sys
+import threading
 import time
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -23,23 +26,41 @@ from skyledger.worker.processes.inspection import load_stages
 logger = logging.getLogger(__name__)
 
 
-class CampaignLoader:
-    def __init__(self) -> None:
-        self._started_at_ns = time.time_ns()
-        self._lock = asyncio.Lock()
-        self._plans: dict[FileRef, tuple[Plan, PlanExpander]] = {}  # Only the latest campaign's.
-        self._pipeline: ObservedPipeline | None = None
-        # `os.environ` and `sys.path` before this process imported a stage with `in_worker`, if it has.
-        self._original_settings: tuple[dict[str, str], list[str]] | None = None
+class LoaderPool:
+    """Each campaign has its own loader: another's children may have imported libraries that have changed."""
 
-    async def decode_plan(self, file: FileRef, contents: bytes) -> tuple[Plan, PlanExpander]:
+    def __init__(self) -> None:
+        self.started_at_ns = time.time_ns()
+        self.import_lock = threading.Lock()
+        # `os.environ` and `sys.path` before this process imported a stage with `in_worker`, if it has.
+        self.original_settings: tuple[dict[str, str], list[str]] | None = None
+        self._loaders: dict[FileRef, CampaignLoader] = {}  # By plan.
+        self._user_counts = Counter[FileRef]()
+
+    @contextlib.contextmanager
+    def open_loader(self, plan_file: FileRef) -> Iterator["CampaignLoader"]:
+        self._user_counts[plan_file] += 1
+        try:
+            yield self._loaders.setdefault(plan_file, CampaignLoader(self))
+        finally:
+            self._user_counts[plan_file] -= 1
+            if not self._user_counts[plan_file]:
+                del self._user_counts[plan_file], self._loaders[plan_file]
+
+
+class CampaignLoader:
+    def __init__(self, pool: LoaderPool) -> None:
+        self._pool = pool
+        self._lock = asyncio.Lock()
+        self._plan: tuple[Plan, PlanExpander] | None = None
+        self._pipeline: ObservedPipeline | None = None
+
+    async def decode_plan(self, contents: bytes) -> tuple[Plan, PlanExpander]:
         async with self._lock:
-            if file not in self._plans:
-                self._plans.clear()
-                self._pipeline = None  # Its children may have imported libraries that have since changed.
+            if self._plan is None:
                 plan = await asyncio.to_thread(decode_plan, contents)
-                self._plans[file] = plan, PlanExpander(plan)
-            return self._plans[file]
+                self._plan = plan, PlanExpander(plan)
+            return self._plan
 
     async def load_pipeline(
         self,
@@ -82,12 +103,13 @@ class CampaignLoader:
     ) -> ObservedPipeline:
         observers = build_observers(pipeline, directory, variable_key)
         if allows_in_worker and not has_child_variables():
-            pipeline = self._import_stages(pipeline)
+            with self._pool.import_lock:
+                pipeline = self._import_stages(pipeline)
         return ObservedPipeline(**vars(pipeline), observers=observers)
 
     def _import_stages(self, pipeline: Pipeline) -> Pipeline:
         """Import the stages with `in_worker`, for one load only: a later one would inherit their state."""
-        stages, is_first_import = dict(pipeline.stages), self._original_settings is None
+        stages, is_first_import = dict(pipeline.stages), self._pool.original_settings is None
         for name, stage in pipeline.stages.items():
             if not isinstance(stage, FunctionStage) or stage.function or not stage.can_run_in_worker:
                 continue
@@ -100,7 +122,10 @@ class CampaignLoader:
             elif path := self._find_outdated_module():
                 reason = f"{path} has changed since this worker started; restart it"
             else:
-                self._original_settings = self._original_settings or (dict(os.environ), list(sys.path))
+                self._pool.original_settings = self._pool.original_settings or (
+                    dict(os.environ),
+                    list(sys.path),
+                )
                 try:
                     stages[name] = load_function(name, stage.config)
                     continue
@@ -116,14 +141,14 @@ class CampaignLoader:
             if (
                 isinstance(path, str)
                 and (version := read_file_version(path))
-                and version[3] > self._started_at_ns
+                and version[3] > self._pool.started_at_ns
             ):
                 return path
         return None
 
     def _restore_settings(self) -> None:
-        if self._original_settings:
-            variables, sys.path[:] = self._original_settings
+        if self._pool.original_settings:
+            variables, sys.path[:] = self._pool.original_settings
             for name in os.environ.keys() - variables.keys():
                 del os.environ[name]
             os.environ.update(variables)

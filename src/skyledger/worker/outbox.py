@@ -315,7 +315,13 @@ class Outbox:
                 await self._retry_call(upload, partial(self._context.stores.put_files, list(logs.items())))
             digest = self._hash_pipeline(items[0].lease) if items else b""
             failures = [item.failure for item in items]
-            request = ReportRequest([], failures, self._cancelled_seconds, pipeline_digest=digest)
+            request = ReportRequest(
+                [],
+                failures,
+                self._cancelled_seconds,
+                pipeline_digest=digest,
+                campaign=self._plan_file.campaign,
+            )
             self._cancelled_seconds = 0.0
             await self._send_report("failed and cancelled jobs", request, get_time())
             for item in items:

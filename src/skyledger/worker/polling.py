@@ -60,7 +60,8 @@ class Poller:
                 level = logging.INFO if error.code in RETRYABLE_CODES else logging.ERROR
                 logger.log(level, "poll %d failed: %s", self._sequence, error)
                 # A worker with leases must be back before its timeout.
-                max_delay_s = self.hold_s if self._open_poll and self._open_poll.leases else MAX_RETRY_DELAY_S
+                parts = (self._open_poll, *self._open_poll.others) if self._open_poll else ()
+                max_delay_s = self.hold_s if any(part.leases for part in parts) else MAX_RETRY_DELAY_S
                 self._open_poll = None
                 self.site_accepts_results = False
                 await asyncio.sleep(max(min(backoff.record_failure(), max_delay_s), error.retry_after_s))
@@ -70,7 +71,7 @@ class Poller:
             if response.reply:
                 self._open_poll = None
                 apply_reply(response.reply)
-            if response.reply and response.reply.leases:
+            if response.reply and any(part.leases for part in (response.reply, *response.reply.others)):
                 # In a large fleet, wait for the previous job's report too, so that one poll covers both.
                 self._sent_at = get_time()
                 self._cancel_revision()  # It may have expired, and `request_poll` would wait for it.
@@ -139,4 +140,5 @@ class Poller:
 
 def _remove_times(request: PollRequest) -> PollRequest:
     leases = tuple(replace(lease, age_s=0.0) for lease in request.leases)
-    return replace(request, sequence=0, first_sequence=0, leases=leases, remaining_s=None)
+    others = tuple(map(_remove_times, request.others))
+    return replace(request, sequence=0, first_sequence=0, leases=leases, remaining_s=None, others=others)

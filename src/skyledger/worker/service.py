@@ -1,12 +1,16 @@
-"""The worker's main loop: polls the registry leader, and follows the campaign that it names."""
+"""The worker's main loop: polls the registry leader, and follows the campaigns that it names."""
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import logging
 import math
+from dataclasses import dataclass
 from pathlib import Path
 from random import Random, uniform
+
+from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.leader import LeaderClient
@@ -27,7 +31,7 @@ from skyledger.system.errors import InputError, unwrap_exception_groups
 from skyledger.worker.campaign import CampaignRunner
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.faults import LocalFaults
-from skyledger.worker.loading import CampaignLoader
+from skyledger.worker.loading import CampaignLoader, LoaderPool
 from skyledger.worker.polling import Poller
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.record_checks import RecordChecker
@@ -52,7 +56,7 @@ async def run_worker(
     home_store: str | None = None,
     *,
     drain: asyncio.Event | None = None,
-    loader: CampaignLoader | None = None,
+    loader: LoaderPool | None = None,
     pipeline_path: Path | None = None,
     resources: Resources = NO_RESOURCES,
     machine: str | None = None,
@@ -73,7 +77,7 @@ async def run_worker(
     stores = StoreClient(network, cluster)
     store_names = random.sample(cluster.list_nodes(site, Role.STORE), len(cluster.sites[site].stores))
     store_names.sort(key=lambda store: store != home_store)
-    front_end, faults = LeaderClient(network, store_names), LocalFaults()
+    front_end, loaders = LeaderClient(network, store_names), loader or LoaderPool()
     context = WorkerContext(
         worker_id=f"{name}.{random.getrandbits(32):08x}",
         site=site,
@@ -88,8 +92,8 @@ async def run_worker(
         store_names=store_names,
         poller=Poller(front_end),
         retry_budget=network.retry_budget,
-        faults=faults,
-        loader=loader or CampaignLoader(),
+        faults=LocalFaults(),
+        loader=CampaignLoader(loaders),
         allows_in_worker=not cluster.sites[site].uses_s3,
         shared_runner=shared_runner,
         get_cluster_id=lambda: network.validator.hello.cluster_id,
@@ -97,14 +101,28 @@ async def run_worker(
     )
     with unwrap_exception_groups():
         async with asyncio.TaskGroup() as tasks:
-            await _Worker(context, tasks, machine or name, started_at or get_time()).run(
+            await _Worker(context, loaders, tasks, machine or name, started_at or get_time()).run(
                 drain or asyncio.Event()
             )
 
 
+@dataclass(slots=True)
+class _Campaign:
+    plan_file: FileRef
+    announced: bytes
+    faults: LocalFaults  # A campaign's code can cause a fault, which must not stop the others (R26).
+    task: asyncio.Task[None] | None = None
+    runner: CampaignRunner | None = None  # Set once the plan is loaded.
+
+
 class _Worker:
     def __init__(
-        self, context: WorkerContext, tasks: asyncio.TaskGroup, machine: str, started_at: float
+        self,
+        context: WorkerContext,
+        loaders: LoaderPool,
+        tasks: asyncio.TaskGroup,
+        machine: str,
+        started_at: float,
     ) -> None:
         self._context = context
         self._machine = machine
@@ -112,10 +130,8 @@ class _Worker:
         self._drain_at = started_at + DRAIN_START_SHARE * time_limit_s
         self._deadline = started_at + time_limit_s
         self._tasks = tasks
-        self._announced: bytes | None = None
-        self._plan_file: FileRef | None = None
-        self._campaign_task: asyncio.Task[None] | None = None
-        self._runner: CampaignRunner | None = None  # Set once the plan is loaded.
+        self._loaders = loaders
+        self._campaigns: dict[str, _Campaign] = {}  # Oldest first.
         self._record_checker = RecordChecker(context, tasks)
         self._is_draining = False
 
@@ -127,29 +143,39 @@ class _Worker:
         logger.info("%s is draining", self._context.worker_id)
         self._is_draining = True
         self._context.poller.request_poll(0.0)  # If SIGKILL comes first, the jobs lose an attempt.
-        if self._runner is not None:
-            self._runner.start_drain()
-        while self._runner is not None and self._runner.has_leases and get_time() < self._deadline:
+        for runner in self._list_runners():
+            runner.start_drain()
+        while any(runner.has_leases for runner in self._list_runners()) and get_time() < self._deadline:
             await asyncio.sleep(DRAIN_CHECK_INTERVAL_S)
         polling_task.cancel()
         self._record_checker.cancel_check()
         await self._context.poller.leave_site(self._build_poll())
-        self._switch_campaign(None, None)
+        for name in list(self._campaigns):
+            self._end_campaign(name)
+
+    def _list_runners(self) -> list[CampaignRunner]:
+        return [campaign.runner for campaign in self._campaigns.values() if campaign.runner]
 
     def _apply_reply(self, reply: PollReply) -> None:
         if reply.record_check:
             self._record_checker.start_check(reply.record_check)
-        if reply.pipeline or not reply.plan:
-            self._announced = (
-                hash_pipeline(reply.plan, reply.pipeline) if reply.plan and reply.pipeline else None
-            )
-        if reply.plan != self._plan_file or (self._runner is None and reply.pipeline):
-            self._switch_campaign(reply.plan, reply.pipeline)
-        elif self._runner is not None:
-            self._runner.apply_reply(reply)
+        parts = {part.plan: part for part in (reply, *reply.others) if part.plan}
+        for name in [name for name, item in self._campaigns.items() if item.plan_file not in parts]:
+            self._end_campaign(name)
+        for plan_file, part in parts.items():
+            if (campaign := self._campaigns.get(plan_file.campaign)) and campaign.runner:
+                if part.pipeline:
+                    campaign.announced = hash_pipeline(plan_file, part.pipeline)
+                campaign.runner.apply_reply(part)
+            elif part.pipeline:
+                self._start_campaign(plan_file, part.pipeline)
 
     def _build_poll(self) -> PollRequest:
-        problem = self._context.faults.get_problem()
+        first, *others = map(self._build_part, self._campaigns.values() or [None])
+        return replace(first, others=tuple(others)) if others else first
+
+    def _build_part(self, campaign: _Campaign | None) -> PollRequest:
+        problem = campaign.faults.get_problem() if campaign else None
         slot_count = 0 if self._is_draining or problem else self._context.slot_count
         request = PollRequest(
             self._context.worker_id,
@@ -160,44 +186,55 @@ class _Worker:
             (),
             (),
             problem=problem,
-            announced=self._announced,
+            announced=campaign.announced if campaign else None,
+            announced_campaign=campaign.plan_file.campaign if campaign else None,
             resources=self._context.resources,
             machine=self._machine,
             remaining_s=max(0.0, self._deadline - get_time()) if self._deadline < math.inf else None,
             is_draining=self._is_draining,
             record_check=self._record_checker.state,
         )
-        return self._runner.build_poll(request) if self._runner else request
+        return campaign.runner.build_poll(request) if campaign and campaign.runner else request
 
-    def _switch_campaign(self, plan_file: FileRef | None, pipeline: PipelineSpec | None) -> None:
-        if self._campaign_task is not None:
-            self._campaign_task.cancel()
-        self._plan_file, self._runner = plan_file, None
-        if plan_file is not None and not self._is_draining:
-            self._campaign_task = self._tasks.create_task(self._run_campaign(plan_file, pipeline))
+    def _start_campaign(self, plan_file: FileRef, pipeline: PipelineSpec) -> None:
+        self._end_campaign(plan_file.campaign)
+        campaign = _Campaign(plan_file, hash_pipeline(plan_file, pipeline), LocalFaults())
+        self._campaigns[plan_file.campaign] = campaign
+        if not self._is_draining:
+            campaign.task = self._tasks.create_task(self._run_campaign(campaign, pipeline))
 
-    async def _run_campaign(self, plan_file: FileRef, pipeline: PipelineSpec | None) -> None:
-        # `hold_s` grows with the fleet, whose simultaneous start would overflow the handshake queues.
-        await asyncio.sleep(uniform(0, 2 * (self._context.poller.hold_s - MIN_HOLD_S)))
-        plan, expander = await self._load_plan(plan_file)
-        versions = VersionTracker(self._context, pipeline or plan.pipeline)
-        await versions.load_version()
-        async with asyncio.TaskGroup() as tasks:
-            runner = self._runner = CampaignRunner(self._context, plan_file, plan, expander, versions, tasks)
-            logger.info("%s loaded campaign %s", self._context.worker_id, plan_file.campaign)
-            self._context.poller.request_poll(0.0)
-            await runner.run()
+    def _end_campaign(self, name: str) -> None:
+        if (campaign := self._campaigns.pop(name, None)) and campaign.task:
+            campaign.task.cancel()
+            if campaign.runner:
+                campaign.runner.release_slots()
 
-    async def _load_plan(self, plan_file: FileRef) -> tuple[Plan, PlanExpander]:
-        backoff = Backoff(*PLAN_RETRY_DELAYS_S)
-        stores = itertools.chain([self._context.front_end.target], itertools.cycle(self._context.store_names))
-        while True:
-            try:
-                contents = await self._context.stores.read_document(plan_file, next(stores))
-                self._context.faults.end_suspension()
-                return await self._context.loader.decode_plan(plan_file, contents)
-            except RpcError as error:
-                self._context.faults.suspend_worker(f"cannot read the plan of {plan_file.campaign}: {error}")
-            except ValueError as error:
-                raise InputError(f"campaign {plan_file.campaign}: {error}") from error
-            await asyncio.sleep(backoff.record_failure())
+    async def _run_campaign(self, campaign: _Campaign, pipeline: PipelineSpec) -> None:
+        plan_file = campaign.plan_file
+        with self._loaders.open_loader(plan_file) as loader:
+            context = dataclasses.replace(self._context, faults=campaign.faults, loader=loader)
+            # `hold_s` grows with the fleet, whose simultaneous start would overflow the handshake queues.
+            await asyncio.sleep(uniform(0, 2 * (context.poller.hold_s - MIN_HOLD_S)))
+            plan, expander = await _load_plan(context, plan_file)
+            versions = VersionTracker(context, pipeline)
+            await versions.load_version()
+            async with asyncio.TaskGroup() as tasks:
+                campaign.runner = CampaignRunner(context, plan_file, plan, expander, versions, tasks)
+                logger.info("%s loaded campaign %s", context.worker_id, plan_file.campaign)
+                context.poller.request_poll(0.0)
+                await campaign.runner.run()
+
+
+async def _load_plan(context: WorkerContext, plan_file: FileRef) -> tuple[Plan, PlanExpander]:
+    backoff = Backoff(*PLAN_RETRY_DELAYS_S)
+    stores = itertools.chain([context.front_end.target], itertools.cycle(context.store_names))
+    while True:
+        try:
+            contents = await context.stores.read_document(plan_file, next(stores))
+            context.faults.end_suspension()
+            return await context.loader.decode_plan(contents)
+        except RpcError as error:
+            context.faults.suspend_worker(f"cannot read the plan of {plan_file.campaign}: {error}")
+        except ValueError as error:
+            raise InputError(f"campaign {plan_file.campaign}: {error}") from error
+        await asyncio.sleep(backoff.record_failure())

@@ -11,7 +11,7 @@ from functools import partial
 from typing import NamedTuple, Protocol
 
 from skyledger.pipeline.loader import Pipeline
-from skyledger.protocol.resources import NO_RESOURCES, WorkerCapacity
+from skyledger.protocol.resources import NO_RESOURCES, Resources, WorkerCapacity, count_job_slots
 from skyledger.software.records import Record
 from skyledger.system.clock import get_time
 from skyledger.worker.calls import JobGroup
@@ -24,6 +24,7 @@ from skyledger.worker.observers import Layers, StageObserver, Verdict, get_obser
 from skyledger.worker.outbox import Outbox
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.results import Results
+from skyledger.worker.shared_slots import SlotUser
 
 MIN_CALL_S = 0.001  # The resolution of the event loop's clock.
 MAX_CALL_JOBS = 4096
@@ -100,6 +101,8 @@ class SlotPool:
         self._task: asyncio.Task[None] | None = None
         self._reservations = AsyncExitStack()  # The outbox capacity for the outputs in `_unchecked`.
         self._last_job_seconds = defaultdict[str, float](float)  # By stage.
+        self.slot_quota: int | None = None  # None unless the site runs several campaigns.
+        self._user = SlotUser(self._has_changed.set, self._get_next_demand)
 
     @property
     def queue_length(self) -> int:
@@ -121,6 +124,7 @@ class SlotPool:
         groups = [*self._urgent_queue, *self._normal_queue]
         self._urgent_queue.clear()
         self._normal_queue.clear()
+        self._context.shared_slots.wake_others(self._user)
         return groups
 
     def drop_cancelled_jobs(self) -> None:
@@ -133,6 +137,7 @@ class SlotPool:
 
     async def run(self) -> None:
         self._task = asyncio.current_task()
+        self._context.shared_slots.add_user(self._user)
         with nullcontext() if self._context.shared_runner else closing(self.runner):
             async with self._reservations, self._tasks:
                 self._tasks.create_task(self._check_results())
@@ -142,6 +147,10 @@ class SlotPool:
                     self._has_changed.clear()
                     self._start_calls()
                     self._listener.record_free_slots(self._capacity)
+
+    def release_slots(self) -> None:
+        """Call when `run` is cancelled: other campaigns must not wait for a job that cannot be ended."""
+        self._context.shared_slots.remove_user(self._user)
 
     @asynccontextmanager
     async def _reserve_capacity(self, byte_count: int) -> AsyncIterator[None]:
@@ -209,21 +218,38 @@ class SlotPool:
 
         Each earlier group keeps room for one job, so that small jobs cannot delay a large one.
         """
-        capacity = self._capacity
+        capacity = self._context.shared_slots.subtract_others(self._user, self._capacity)
         for queue in (self._urgent_queue, self._normal_queue):
             for index, group in enumerate(queue):
+                if not (allowed_count := self._count_allowed_jobs(group.lease.grant.resources)):
+                    return None
                 if (free_count := int(capacity.count_fitting_jobs(group.lease.grant.resources))) > 0:
-                    return queue, index, free_count
+                    return queue, index, min(free_count, allowed_count)
                 if capacity.count_fitting_jobs(NO_RESOURCES) < 1:
                     return None
                 capacity = copy(capacity)
                 capacity.add_jobs(group.lease.grant.resources, 1)
         return None
 
+    def _count_allowed_jobs(self, demand: Resources) -> int:
+        """Return how many more such jobs the quota allows. One may always run, whatever its size."""
+        if self.slot_quota is None:
+            return self._context.slot_count
+        count_slots = partial(count_job_slots, self._context.slot_count, self._context.resources)
+        used_count = sum(count_slots(item) * count for item, count in self._user.job_counts.items())
+        return max((self.slot_quota - used_count) // count_slots(demand), int(not used_count))
+
+    def _get_next_demand(self) -> Resources | None:
+        if (queue := self._urgent_queue or self._normal_queue) and self._outbox.has_capacity.is_set():
+            demand = queue[0].lease.grant.resources
+            return demand if self._count_allowed_jobs(demand) else None
+        return None
+
     def _count_slot_jobs(self, group: JobGroup) -> int:
         """Return the number of jobs of `group` that one slot takes at once."""
         config, job_seconds = group.stage.config, self._last_job_seconds[group.batch.stage_name]
         slot_count = self._context.count_concurrent_jobs(group.lease.grant.resources)
+        slot_count = min(slot_count, self.slot_quota or slot_count)
         if config.is_batch:
             return max(1, group.initial_job_count // slot_count)
         shares_process = config.shares_module_state or config.in_worker or group.can_share_process
@@ -235,6 +261,8 @@ class SlotPool:
     def _start_call(self, allocation: _Allocation) -> None:
         lease = allocation.group.lease
         self._capacity.add_jobs(lease.grant.resources, allocation.slot_count)
+        self._user.job_counts[lease.grant.resources] += allocation.slot_count
+        self._context.shared_slots.record_start(self._user)
         lease.slot_count += allocation.slot_count
         lease.start_times[allocation.group.indexes] = lease.last_started_at = allocation.started_at
         if allocation.is_generator:
@@ -288,7 +316,9 @@ class SlotPool:
     def _free_slots(self, lease: LeaseState, slot_count: int) -> None:
         lease.slot_count -= slot_count
         self._capacity.add_jobs(lease.grant.resources, -slot_count)
+        self._user.job_counts[lease.grant.resources] -= slot_count
         self._has_changed.set()
+        self._context.shared_slots.wake_others(self._user)
 
 
 def _check_attempts(

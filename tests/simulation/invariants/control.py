@@ -2,7 +2,15 @@
 
 from pyroaring import BitMap
 
-from skyledger.protocol.control import CommitAction, ExcludeJobs, Prune, RetireSite, SetReadable, SiteChange
+from skyledger.protocol.control import (
+    CommitAction,
+    ExcludeJobs,
+    Prune,
+    RetireSite,
+    SetReadable,
+    SiteAction,
+    SiteChange,
+)
 from skyledger.protocol.ledger import (
     ChangeSite,
     Checkpoint,
@@ -85,6 +93,8 @@ class ControlChecker:
         campaign = campaigns.get(request.campaign)
         if campaign and isinstance(request.record.action, ExcludeJobs):  # Successors may have a copy.
             count = campaign.actions.count(request.record)
+        if isinstance(request.record.action, SiteAction):  # Each open campaign has a copy.
+            count = max((each.actions.count(request.record) for each in campaigns.values()), default=0)
         is_pruned = campaign and campaign.is_pruned and request.record.action == Prune()
         is_repeated = not count and campaign and (campaign.is_cancelled or is_pruned)
         check_rule("audit", count == 1 or is_repeated, "%s is recorded %d times", request, count)

@@ -13,10 +13,19 @@ from skyledger.protocol.control import (
     PrepareSupersession,
     Prune,
     Resume,
+    SiteAction,
     Superseded,
 )
 from skyledger.protocol.files import FileKind, FileRef
-from skyledger.protocol.ledger import ChangeSite, Checkpoint, CreateCampaign, Decision, Proposal, Reassign
+from skyledger.protocol.ledger import (
+    ChangeSite,
+    Checkpoint,
+    CreateCampaign,
+    Decision,
+    Proposal,
+    Reassign,
+    Rejoin,
+)
 from skyledger.protocol.records import BlockRecord, CampaignSpec, CatalogSchema, Release
 from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.reuse import ReuseChecker
@@ -121,6 +130,24 @@ def copy_facts(ledger: Ledger) -> LedgerFacts:
     }
 
 
+def _check_isolation(proposal: Proposal, previous: LedgerFacts, facts: LedgerFacts) -> None:
+    """R26: a command changes only the campaign that it names. Every open one audits a change of a site."""
+    command = proposal.command
+    changed = {name for name in previous if previous[name] != facts[name]}
+    open_names = {name for name in previous if not previous[name].is_closed}
+    is_site_action = isinstance(command, CommitAction) and isinstance(command.record.action, SiteAction)
+    if is_site_action or isinstance(command, ChangeSite | Rejoin):
+        audited = {name for name in changed if previous[name].actions != facts[name].actions}
+        is_valid = open_names <= audited or not audited & open_names
+    elif isinstance(command, CreateCampaign):
+        is_valid = changed <= {command.succession.supersedes}
+    elif name := getattr(command, "campaign", None):
+        is_valid = changed <= {name}
+    else:
+        is_valid = len(changed | open_names) == 1 or not changed
+    check_rule("R26", is_valid, "%s changed %s, and %s were open", proposal, changed, open_names)
+
+
 class LedgerChecker:
     def __init__(self, files: FileIndex) -> None:
         self.facts: LedgerFacts = {}
@@ -194,6 +221,7 @@ class LedgerChecker:
         self.history[decision.sequence] = facts
         self.decisions.append((proposal, decision))
         check_rule("P4", previous.keys() <= facts.keys(), "a campaign of %s disappeared", list(previous))
+        _check_isolation(proposal, previous, facts)
         for name, after in facts.items():
             if (before := previous.get(name)) is None:
                 copies = self._files.count_synced_copies(after.spec.plan)

@@ -40,13 +40,22 @@ class ReuseChecker:
     def __init__(self, files: FileIndex) -> None:
         self._files = files
         self._campaigns: dict[str, Any] = {}
+        self._ancestors: dict[str, set[str]] = {}  # By campaign. They include the pruned ones.
         self._source_rows: dict[str, dict[tuple[int, ...], list[Row]]] = {}  # By successor and job key.
         self._carried_exclusions: dict[str, set[tuple[int, int]]] = {}  # By successor: blocks and jobs.
 
     def check_creation(self, facts: Mapping[str, Any], name: str) -> None:
         campaign = self._campaigns[name] = facts[name]
-        open_names = [other for other in facts if not facts[other].is_closed]
-        check_rule("R17.1", open_names == [name], "the campaigns %s are open", open_names)
+        sources = campaign.list_sources()
+        self._ancestors[name] = set(sources).union(*map(self._ancestors.__getitem__, sources))
+        for other in (other for other in facts if other != name and not facts[other].is_closed):
+            check_rule(
+                "R17.1", other not in self._ancestors[name], "%s descends from the open %s", name, other
+            )
+            common_names = self._ancestors[name] & self._ancestors[other]
+            check_rule(
+                "R18.5", not common_names, "%s and %s are open descendants of %s", name, other, common_names
+            )
         rows = self._source_rows[name] = {}
         for source in campaign.list_sources():
             ancestor = facts[source]

@@ -121,7 +121,9 @@ class GraphChecker:
         return input_keys
 
     def _find_attempt(self, stage: GraphStage, job: AcceptedJob) -> Attempt:
-        return self._attempts[_read_token(stage, job)]
+        attempt = self._attempts[_read_token(stage, job)]
+        check_rule("R26", attempt.label == self._graph.label, "%s ran for another campaign", attempt)
+        return attempt
 
 
 def _project_overlap(overlap: dict[str, Any], dimension: str) -> InputKey:

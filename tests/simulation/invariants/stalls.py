@@ -32,8 +32,9 @@ class StallChecker:
     def __init__(self, fabric: SimulatedFabric, list_hosts: Callable[[str, Role], Iterable]) -> None:
         self._fabric = fabric
         self._list_hosts = list_hosts
-        self._idle_periods: dict[str, tuple[object, float]] = {}  # By site: the counts, and the start time.
-        self._causes: dict[str, tuple[float, dict]] = {}  # By site: the last poll, and each cause's start.
+        # Both are by observer and campaign.
+        self._idle_periods: dict[tuple, tuple[object, float]] = {}  # The counts, and the start time.
+        self._causes: dict[tuple, tuple[float, dict]] = {}  # The last poll, and each cause's start.
         self._recovery_counts: Counter[tuple[str, ProblemKind]] = Counter()
 
     def record_start(self, site: str) -> None:
@@ -46,23 +47,23 @@ class StallChecker:
         kinds = {problem.kind for problem in status.problem_details}
         self._check_known_causes(status, term, kinds)
         links = [site.inbound_links for site in status.sites.values()]
-        counts = term, status.campaign, status.done_job_count, status.accepted_job_count, links
-        previous_counts, start = self._idle_periods.pop(status.observer, (None, 0.0))
+        counts = term, status.done_job_count, status.accepted_job_count, links
+        previous_counts, start = self._idle_periods.pop((status.observer, status.campaign), (None, 0.0))
         if status.state != "running" or kinds - INCIDENTAL_KINDS:
             return
         if counts != previous_counts or pipeline.behavior.running_job_count:
             start = get_time()
-        self._idle_periods[status.observer] = counts, start
+        self._idle_periods[status.observer, status.campaign] = counts, start
         check_rule(
             "stall", get_time() - start <= MAX_SILENT_STALL_S, "no problem since %.1f s: %s", start, status
         )
 
     def _check_known_causes(self, status: Status, term: int, kinds: set[ProblemKind]) -> None:
         now, starts = get_time(), {}
-        polled_at, previous_starts = self._causes.get(status.observer, (now, {}))
-        self._causes[status.observer] = now, starts
+        polled_at, previous_starts = self._causes.get((status.observer, status.campaign), (now, {}))
+        self._causes[status.observer, status.campaign] = now, starts
         for site, kind in self._find_causes(status) if status.state == "running" else ():
-            key = term, status.campaign, site, kind, self._recovery_counts[site, kind]
+            key = term, site, kind, self._recovery_counts[site, kind]
             start = starts[key] = previous_starts.get(key, now) if now - polled_at <= MAX_POLL_GAP_S else now
             is_reported = kind in kinds or now - start <= MAX_UNREPORTED_CAUSE_S
             check_rule(

@@ -50,6 +50,7 @@ class ViewChecker:
             if self.measure_clock_advance(node, start, started_at) > MAX_UNMARKED_SILENCE_S:
                 is_stale = status.stale if site == status.observer else status.sites[site].stale
                 check_rule("R9", is_stale, "%s does not show silent %s as stale", status.observer, site)
+        self._check_open_campaigns(status, 0 if status.stale else first_sequence, sequence)
         if (name := status.campaign) is None:
             return
         accepted, reply_times = status.accepted_job_count, self._reply_times[status.observer, name]
@@ -72,3 +73,21 @@ class ViewChecker:
             if name in facts and (0 if is_frozen else first_sequence) <= index <= sequence
         )
         check_rule("R9", is_justified, "no ledger prefix up to %d justifies %s", sequence, status)
+
+    def _check_open_campaigns(self, status: Status, first_sequence: int, sequence: int) -> None:
+        """R26: each open campaign is listed with its own counts, which are those of the latest sample."""
+        names = [item.name for item in status.open_campaigns]
+        prefixes = {index: facts for index, facts in self._ledger.history.items() if index <= sequence}
+        is_listed = any(
+            index >= first_sequence and names == [name for name in facts if not facts[name].is_closed]
+            for index, facts in reversed(prefixes.items())
+        )
+        check_rule("R26", is_listed, "no ledger prefix up to %d has the open campaigns %s", sequence, names)
+        for item in status.open_campaigns:
+            is_justified = any(
+                item.accepted_job_count == facts[item.name].count_accepted_jobs()
+                and item.done_job_count <= self._registry.count_done_jobs(facts[item.name])
+                for facts in reversed(prefixes.values())
+                if item.name in facts
+            )
+            check_rule("R9", is_justified, "no ledger prefix up to %d justifies %s", sequence, item)

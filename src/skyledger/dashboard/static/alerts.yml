@@ -8,6 +8,15 @@ groups:
         for: 2m
         annotations:
           summary: "Work has stopped or data is lost ({{ $labels.kind }}). `skyledger status` names the remedy."
+      # `problems_by_kind` covers only the newest of several open campaigns.
+      - alert: SkyledgerCampaignProblem
+        expr: >-
+          max by (job, campaign) (skyledger_open_campaign_critical_problems) > 0
+          unless on (job) skyledger_problems_by_kind{severity="critical"}
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Work has stopped. `skyledger status --campaign {{ $labels.campaign }}` names the remedy."
       - alert: SkyledgerWarning
         expr: max by (job, kind, severity) (skyledger_problems_by_kind{severity="warning"}) > 0
         for: 10m

@@ -16,7 +16,7 @@ const panels = document.querySelector("main");
 let drawnPlanDigest = null;
 
 async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
+  const response = await fetch(path + location.search, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
     throw new Error("the dashboard process does not answer");
   });
   if (!response.ok) throw new Error(`${path} returned HTTP status ${response.status}`);

@@ -1,6 +1,6 @@
 // The panels that are tables. Every export renders one.
 
-import { createElement, createSiteLabel, createTable, createText, setChildren } from "./dom.js";
+import { createElement, createSiteLabel, createTable, createText, getElement, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatTime } from "./format.js";
 
 const ROUTE_CLASSES = { direct: "good", slow: "warning", relayed: "warning", down: "error" };
@@ -8,6 +8,25 @@ const ROUTE_CLASSES = { direct: "good", slow: "warning", relayed: "warning", dow
 // A figure is as old as the last report of its site, which for a link is the target.
 function markStale(site, text) {
   return site.stale ? createElement("span", "warning", `stale for ${formatDuration(site.age_s)}`) : text;
+}
+
+export function renderCampaigns({ status }) {
+  getElement("open-campaigns").hidden = status.open_campaigns.every((item) => item.name === status.campaign);
+  const createLink = (name) => {
+    if (name === status.campaign) return createElement("strong", "", name);
+    const link = createElement("a", "", name);
+    link.href = `?${new URLSearchParams({ campaign: name })}`;
+    return link;
+  };
+  const rows = status.open_campaigns.map((item) => [
+    createLink(item.name),
+    createElement("span", item.state === "blocked" ? "error" : "", item.state),
+    String(item.share),
+    ...[item.busy_slot_count, item.total_job_count, item.done_job_count, item.accepted_job_count].map((count) => formatCount(count)),
+    createElement("span", item.critical_problem_count ? "error" : "muted", String(item.critical_problem_count)),
+  ]);
+  const headings = ["Campaign", "State", "Share", "Busy slots", "Jobs", "Done", "Accepted", "Critical problems"];
+  setChildren("campaigns", createTable(headings, rows, ""));
 }
 
 export function renderStages({ status }) {

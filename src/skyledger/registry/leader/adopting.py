@@ -17,8 +17,8 @@ from skyledger.protocol.reuse import AdoptionRequest
 from skyledger.protocol.work import CompletionStatus
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, PlanHeld
-from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
-from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, CampaignContext, log_failed_step
+from skyledger.registry.leader.dispatch import CampaignDispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
@@ -37,7 +37,7 @@ DROPPED_SHARE = 0.1  # Of the blocks whose packs remain.
 
 
 class Adopter:
-    def __init__(self, context: LeaderContext, link: LedgerLink, dispatcher: Dispatcher) -> None:
+    def __init__(self, context: CampaignContext, link: LedgerLink, dispatcher: CampaignDispatcher) -> None:
         self._context = context
         self._link = link
         self._dispatcher = dispatcher
@@ -63,7 +63,7 @@ class Adopter:
     async def _start_adoptions(self) -> float | None:
         machine, scheduler = self._context.machine, self._get_scheduler()
         if scheduler is None:
-            return _await_scheduler(machine.latest_campaign)
+            return _await_scheduler(self._context.campaign)
         if self._dispatcher.is_paused or machine.site in machine.ledger.site_modes.fenced:
             return None
         campaign, queue, now = scheduler.campaign, scheduler.queue, get_time()
@@ -160,7 +160,7 @@ class Adopter:
     async def _drop_packs(self) -> float | None:
         """The packs that are kept for a later phase must leave the space to finish the first."""
         if (scheduler := self._get_scheduler()) is None:
-            return _await_scheduler(self._context.machine.latest_campaign)
+            return _await_scheduler(self._context.campaign)
         campaign, ledger, ranks = scheduler.campaign, scheduler.campaign.ledger, scheduler.queue.ranks
         if campaign.policy.keep_intermediates or ledger.is_complete:
             return None
@@ -185,8 +185,8 @@ def has_due_adoption(campaign: SiteCampaign) -> bool:
     return any(_is_needed(campaign, block) for block in _list_waiting_blocks(campaign))
 
 
-def _await_scheduler(campaign: SiteCampaign | None) -> float | None:
-    is_expected = campaign and campaign.ledger.repeating_stages and not campaign.ledger.is_closed
+def _await_scheduler(campaign: SiteCampaign) -> float | None:
+    is_expected = campaign.ledger.repeating_stages and not campaign.ledger.is_closed
     return REVIEW_INTERVAL_S if is_expected else None
 
 

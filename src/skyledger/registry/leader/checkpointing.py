@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import AddHolder, Checkpoint, Receipt, SiteRecord
@@ -11,8 +12,8 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import BlockSealed
 from skyledger.registry.frontier import awaits_checkpoint
-from skyledger.registry.leader.context import LeaderContext, log_failed_step
-from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.context import CampaignContext, LeaderContext, log_failed_step
+from skyledger.registry.leader.dispatch import CampaignDispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.replication import FAILURE_CAUSES
@@ -32,7 +33,7 @@ class Checkpointer:
     """Idle while the site's copy of the ledger is stale, since its blocks may have been revoked."""
 
     def __init__(
-        self, context: LeaderContext, link: LedgerLink, peers: Peers, dispatcher: Dispatcher
+        self, context: CampaignContext, link: LedgerLink, peers: Peers, dispatcher: CampaignDispatcher
     ) -> None:
         self._context = context
         self._link = link
@@ -45,7 +46,7 @@ class Checkpointer:
 
     def start(self) -> None:
         context, ledger_changed = self._context, self._link.changed
-        block_sealed, receipt_added = context.watch_entries(BlockSealed), context.watch_entries(Receipt)
+        block_sealed = context.watch_entries(BlockSealed)
         # Reports show which sites are live, and which offers are overdue.
         context.run_on_events(
             self._start_handoffs,
@@ -57,10 +58,7 @@ class Checkpointer:
         )
         context.run_on_events(self._propose_checkpoint, self._handoff_ended, ledger_changed)
         for source in (block_sealed, self._peers.reports_received):
-            source.add_callback(self._skip_handoff)
-        context.run_on_events(
-            self._declare_holdings, receipt_added, ledger_changed, min_interval_s=HOLDINGS_INTERVAL_S
-        )
+            context.subscribe(source, self._skip_handoff)
 
     def find_waiting_block(self, campaign: SiteCampaign) -> PendingBlock | None:
         if (
@@ -86,26 +84,24 @@ class Checkpointer:
 
     def _skip_handoff(self) -> None:
         """R25.5: a lone site's block needs no receipt."""
-        campaign = self._context.machine.latest_campaign
-        if campaign and campaign.ledger.spec.required_site_count == 1:
+        if self._context.campaign.ledger.spec.required_site_count == 1:
             self._handoff_ended.emit()
 
     def _get_planner(self) -> CheckpointPlanner | None:
-        campaign = self._context.machine.latest_campaign
-        if campaign is None or not self._link.is_fresh:
+        if not self._link.is_fresh:
             return None
         records = self._context.machine.ledger.site_modes.records
         # R25.1: the planner's receipts may be of a site that was rebuilt and has rejoined meanwhile.
-        if self._planner is None or self._planner.campaign is not campaign or records != self._site_records:
+        if self._planner is None or records != self._site_records:
             self._site_records = records
             store_counts = {name: len(site.stores) for name, site in self._context.cluster.sites.items()}
-            self._planner = CheckpointPlanner(campaign, store_counts)
+            self._planner = CheckpointPlanner(self._context.campaign, store_counts)
         self._planner.set_fenced_sites(self._context.machine.ledger.site_modes.all_fenced)
         return self._planner
 
     async def _start_handoffs(self) -> None:
         if planner := self._get_planner():
-            reports = self._peers.get_reports()
+            reports = self._peers.get_reports(planner.campaign.name)
             planner.low_space_sites = {
                 site for site in reports if reports[site].report.capacity.has_low_space
             }
@@ -113,7 +109,7 @@ class Checkpointer:
                 received_bytes = aged.report.sum_received_bytes(self._context.site)
                 planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
             scheduler = self._dispatcher.scheduler
-            ranks = scheduler.queue.ranks if scheduler and scheduler.campaign is planner.campaign else {}
+            ranks = scheduler.queue.ranks if scheduler else {}
             if scheduler and scheduler.queue.find_shard_awaited_for_space() is not None:
                 ranks = {}  # The site starts no further shard, so the target must not wait for one.
             for handoff in planner.start_handoffs(self._peers.list_connected_sites(), get_time(), ranks):
@@ -151,7 +147,9 @@ class Checkpointer:
     async def _propose_checkpoint(self) -> None:
         planner = self._get_planner()
         if planner and (blocks := planner.select_checkpoint()):
-            next_at = get_time() + MIN_PROPOSAL_INTERVAL_S
+            # Few of many campaigns have a checkpoint at once, and a barrier waits for each interval.
+            campaign_count = len(self._context.machine.current_campaigns)
+            next_at = get_time() + MIN_PROPOSAL_INTERVAL_S * math.sqrt(campaign_count)
             decision = await self._link.propose_command(Checkpoint(planner.campaign.name, blocks))
             if decision.refusal:
                 # The site's copy now has the revocation, so the next checkpoint leaves those blocks out.
@@ -162,7 +160,14 @@ class Checkpointer:
         elif planner:
             await asyncio.sleep(min(SELECTION_INTERVAL_PER_SEAL_S * len(planner.campaign.seals), 1.0))
 
-    async def _declare_holdings(self) -> None:
-        for campaign in list(self._context.machine.campaigns.values()):
-            if self._link.is_fresh and (blocks := campaign.list_undeclared_holdings()):
-                await self._link.propose_command(AddHolder(campaign.name, blocks))
+
+def start_holdings_log(context: LeaderContext, link: LedgerLink) -> None:
+    """Tell the ledger about the site's copies of accepted blocks, also those of closed campaigns."""
+
+    async def declare_holdings() -> None:
+        for campaign in list(context.machine.campaigns.values()):
+            if link.is_fresh and (blocks := campaign.list_undeclared_holdings()):
+                await link.propose_command(AddHolder(campaign.name, blocks))
+
+    receipt_added = context.watch_entries(Receipt)
+    context.run_on_events(declare_holdings, receipt_added, link.changed, min_interval_s=HOLDINGS_INTERVAL_S)

@@ -5,8 +5,8 @@ import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from dataclasses import dataclass, field
-from typing import TypeVar, TypeVarTuple
+from dataclasses import dataclass, field, fields
+from typing import Any, TypeVar, TypeVarTuple
 
 from skyledger.config.cluster import ClusterConfig
 from skyledger.net.leader import RETRYABLE_CODES
@@ -116,6 +116,9 @@ class LeaderContext:
             self._entry_applied[entry_type].add_callback(source.emit)
         return source
 
+    def subscribe(self, source: EventSource[()], callback: Callable[[], object]) -> None:
+        source.add_callback(callback)
+
     def run_on_events(self, step: Step, *sources: EventSource[()], min_interval_s: float = 0.0) -> None:
         """Run `step` now, after each event of `sources`, and after the delay that it returns, if any.
 
@@ -123,7 +126,7 @@ class LeaderContext:
         """
         is_due = asyncio.Event()
         for source in sources:
-            source.add_callback(is_due.set)
+            self.subscribe(source, is_due.set)
 
         async def run_steps() -> None:
             while True:
@@ -196,6 +199,49 @@ class LeaderContext:
     def _check_term(self) -> None:
         if not self.is_current:
             raise RpcError(ErrorCode.NOT_LEADER, f"term {self.term} has ended", leader=self.group.leader)
+
+
+class CampaignContext(LeaderContext):
+    """What the services of one campaign share. They end with `close`, and have their own problems."""
+
+    def __init__(self, site_context: LeaderContext, campaign: SiteCampaign) -> None:
+        self.campaign = campaign
+        self._is_closed = False
+        self._cleanups = contextlib.ExitStack()
+        self._own_tasks: dict[asyncio.Task[Any], None] = {}
+        values = {item.name: getattr(site_context, item.name) for item in fields(LeaderContext)}
+        values["problem_sources"] = []
+        super().__init__(**values)
+
+    @property
+    def is_current(self) -> bool:
+        return not self._is_closed and super().is_current
+
+    def observe_entries(self, observer: Callable[[Entry], None]) -> None:
+        super().observe_entries(observer)
+        self._cleanups.callback(self._remove_observer, self.machine.observers[-1])
+
+    def subscribe(self, source: EventSource[()], callback: Callable[[], object]) -> None:
+        super().subscribe(source, callback)
+        self._cleanups.callback(source.remove_callback, callback)
+
+    def start_task(
+        self, function: Callable[[*ArgumentsT], Awaitable[ResultT]], *arguments: *ArgumentsT
+    ) -> asyncio.Task[ResultT | None]:
+        task = super().start_task(function, *arguments)
+        self._own_tasks[task] = None
+        task.add_done_callback(self._own_tasks.pop)
+        return task
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._cleanups.close()
+        for task in self._own_tasks:
+            task.cancel()
+
+    def _remove_observer(self, observer: Callable[[Entry], None]) -> None:
+        """The machine may be iterating over the list."""
+        self.machine.observers = [item for item in self.machine.observers if item is not observer]
 
 
 async def attempt_step(

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import itertools
+import math
+from collections import Counter
 from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -11,7 +13,7 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.work import Backlog, Completion, Failure
 from skyledger.registry.entries import Entry, SlotsUsed, WorkerChange
 from skyledger.registry.failure_queries import Exclusions
-from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.context import CampaignContext, LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
 from skyledger.registry.scheduling.dispatch import DispatchMachine
@@ -44,24 +46,26 @@ class Dispatcher:
         self._has_offers = asyncio.Event()
         self._machine = DispatchMachine(context.machine, self._lease_ids, get_time())
         self._restart_at: float | None = None  # Set after an unexpected exception.
+        self._departure_times: dict[int, float] = {}  # By worker count: when it last fell to that value.
+        self.workers.evidence.removals.add_callback(self._record_departure)
 
     def start(self) -> None:
         context = self._context
         with self._run_step():
-            self._machine.follow_campaign()
+            self._machine.follow_campaigns()
         context.observe_entries(self._observe_entry)
-        context.problem_sources += [self._find_overload, self._find_unrunnable_jobs, self._find_low_space]
+        context.problem_sources += [self._find_overload]
         context.start_task(self._offer_work)
         context.run_on_events(self._send_tick)
-        context.run_on_events(self._record_waiting_slots)
 
     @property
-    def leases(self) -> LeaseTable:
-        return self._machine.leases
+    def workers(self) -> LeaseTable:
+        return self._machine.workers
 
-    @property
-    def scheduler(self) -> Scheduler | None:
-        return self._machine.scheduler
+    def get_scheduler(self, campaign: str) -> Scheduler | None:
+        """Return None unless the site has the campaign's plan, and jobs remain."""
+        running = self._machine.campaigns.get(campaign)
+        return running.scheduler if running else None
 
     @property
     def knows_all_leases(self) -> bool:
@@ -69,11 +73,15 @@ class Dispatcher:
 
     @property
     def has_silent_workers(self) -> bool:
-        return self._machine.silent_slots.is_significant(self.leases.slot_count, get_time())
+        return self._machine.silent_slots.is_significant(self.workers.slot_count, get_time())
 
     @property
-    def is_paused(self) -> bool:
-        return self._machine.is_paused
+    def is_site_paused(self) -> bool:
+        return self._context.machine.is_paused
+
+    def get_departure_time(self) -> float:
+        """Return when the workers last fell to their present number."""
+        return self._departure_times.get(self.workers.evidence.worker_count, -math.inf)
 
     def list_front_end_stores(self) -> set[str]:
         return self._machine.sessions.list_stores()
@@ -84,19 +92,20 @@ class Dispatcher:
         }
 
     def get_batch_interval(self) -> float:
-        return min(BATCH_INTERVAL_PER_WORKER_S * len(self.leases.workers), MAX_BATCH_INTERVAL_S)
+        return min(BATCH_INTERVAL_PER_WORKER_S * len(self.workers.workers), MAX_BATCH_INTERVAL_S)
 
-    def get_input_priority(self, block: int) -> float:
-        return self.scheduler.queue.compute_input_priority(block) if self.scheduler else 0.0
+    def get_input_priority(self, campaign: str, block: int) -> float:
+        scheduler = self.get_scheduler(campaign)
+        return scheduler.queue.compute_input_priority(block) if scheduler else 0.0
 
-    def withhold_blocks(self, blocks: frozenset[int]) -> None:
+    def withhold_blocks(self, campaign: str, blocks: frozenset[int]) -> None:
         with self._run_step():
-            self._machine.withhold_blocks(blocks)
+            self._machine.withhold_blocks(campaign, blocks)
 
-    def set_policy_exclusions(self, exclusions: Exclusions) -> None:
-        if self.scheduler:
+    def set_policy_exclusions(self, campaign: str, exclusions: Exclusions) -> None:
+        if scheduler := self.get_scheduler(campaign):
             with self._run_step():
-                self.scheduler.queue.set_policy_exclusions(exclusions)
+                scheduler.queue.set_policy_exclusions(exclusions)
 
     def answer_worker(self, name: str) -> None:
         with self._run_step():
@@ -104,13 +113,13 @@ class Dispatcher:
 
     def set_readability(self, campaign: str, block: int, is_readable: bool) -> None:
         """No reader of an unreadable block is leased."""
-        if self.scheduler and self.scheduler.campaign.name == campaign:
+        if scheduler := self.get_scheduler(campaign):
             with self._run_step():
-                self.scheduler.queue.set_readability(block, is_readable)
+                scheduler.queue.set_readability(block, is_readable)
 
     def record_lost_probe_input(self, campaign: str, block: int) -> None:
-        if self.scheduler and self.scheduler.campaign.name == campaign:
-            self.scheduler.attributor.probes.record_lost_input(block)
+        if scheduler := self.get_scheduler(campaign):
+            scheduler.attributor.probes.record_lost_input(block)
 
     async def relay_polls(self, _caller: Identity, batch: PollBatch) -> ReplyBatch:
         if batch.polls:
@@ -160,11 +169,11 @@ class Dispatcher:
 
     def _observe_entry(self, entry: Entry) -> None:
         if isinstance(entry, Completion):
-            if self.scheduler is None or entry.campaign != self.scheduler.campaign.name:
+            if (scheduler := self.get_scheduler(entry.campaign)) is None:
                 return
-            self.scheduler.queue.space.record_completion(entry)
+            scheduler.queue.space.record_completion(entry)
             # Otherwise it matters only if its jobs were not leased, as after its worker's timeout.
-            if entry.block not in self.scheduler.queue.unleased:
+            if entry.block not in scheduler.queue.unleased:
                 return
         if self._restart_at is None:
             with self._run_step():
@@ -182,7 +191,7 @@ class Dispatcher:
         if self._restart_at is None or get_time() >= self._restart_at:
             self._restart_at = None
             with self._run_step():
-                self._machine.follow_campaign()
+                self._machine.follow_campaigns()
                 self._machine.handle_tick(
                     get_time(),
                     can_checkpoint=self._link.is_fresh,
@@ -199,12 +208,69 @@ class Dispatcher:
             with self._run_step():
                 self._machine.release_worker(worker, get_time())
 
+    def _record_departure(self, worker_count: int) -> None:
+        self._departure_times[worker_count] = get_time()
+
+    def _find_overload(self) -> Iterator[Problem]:
+        context, table = self._context, self._machine.sessions
+        backlogs = Counter[Backlog | None]()
+        for campaign in self._machine.campaigns.values():
+            backlogs |= campaign.leases.backlog_slot_counts
+        share = backlogs[Backlog.UPLOADS] / max(1, self.workers.slot_count)
+        if share > OVERLOAD_SLOT_SHARE and self._has_stores:
+            yield self._stores.explain_slow_uploads(f"{share:.0%} of the slots wait for uploads")
+        else:
+            yield from self._stores.find_refusals()
+        delay_s = table.max_queue_delay_s
+        slow = [name for name, item in table.sessions.items() if item.loop_delay_s > MAX_LOOP_DELAY_S]
+        if slow and (delay_s > OVERLOAD_DELAY_S or backlogs[Backlog.REPORTS]):
+            yield Problem(
+                ProblemKind.OVERLOAD,
+                f"the front ends {format_stores(slow)} are overloaded",
+                "give those stores' machines more cores, or add stores",
+            )
+        elif delay_s > OVERLOAD_DELAY_S:
+            yield Problem(
+                ProblemKind.OVERLOAD,
+                f"the registry leader {context.node} is overloaded: workers wait {delay_s:.0f} s",
+                "run fewer workers with more slots each, or give the registry nodes faster cores and disks",
+            )
+
+
+class CampaignDispatcher:
+    """The `Dispatcher` as the services of one campaign see it."""
+
+    def __init__(self, context: CampaignContext, site_dispatcher: Dispatcher) -> None:
+        self._context = context
+        self._name = context.campaign.name
+        self.site = site_dispatcher
+
+    def start(self) -> None:
+        self._context.problem_sources += [self._find_unrunnable_jobs, self._find_low_space]
+        self._context.run_on_events(self._record_waiting_slots)
+
+    @property
+    def scheduler(self) -> Scheduler | None:
+        return self.site.get_scheduler(self._name)
+
+    @property
+    def leases(self) -> LeaseTable:
+        """Without a scheduler, the table has the site's workers and no lease."""
+        return scheduler.leases if (scheduler := self.scheduler) else self.site.workers
+
+    @property
+    def knows_all_leases(self) -> bool:
+        """A new campaign's table gets the workers in several steps."""
+        return self.site.knows_all_leases and len(self.leases.workers) == len(self.site.workers.workers)
+
+    @property
+    def is_paused(self) -> bool:
+        return self.site.is_site_paused or self._context.campaign.ledger.is_paused
+
     async def _record_waiting_slots(self) -> float:
         if self.scheduler and not self.is_paused and self.scheduler.queue.is_waiting_for_inputs():
             slot_seconds = self.leases.idle_slot_count * USAGE_INTERVAL_S
-            await self._context.commit_entry(
-                SlotsUsed(self.scheduler.campaign.name, waiting_for_inputs=slot_seconds)
-            )
+            await self._context.commit_entry(SlotsUsed(self._name, waiting_for_inputs=slot_seconds))
         return USAGE_INTERVAL_S
 
     def _find_unrunnable_jobs(self) -> Iterator[Problem]:
@@ -219,26 +285,4 @@ class Dispatcher:
                 f"the stores of {self._context.site} have little free space, so it starts no further shard"
                 f" until block {shard} is accepted",
                 "add space or stores; `skyledger jobs why` shows what that block's patch jobs wait for",
-            )
-
-    def _find_overload(self) -> Iterator[Problem]:
-        context, table = self._context, self._machine.sessions
-        share = self.leases.backlog_slot_counts[Backlog.UPLOADS] / max(1, self.leases.slot_count)
-        if share > OVERLOAD_SLOT_SHARE and self._has_stores:
-            yield self._stores.explain_slow_uploads(f"{share:.0%} of the slots wait for uploads")
-        else:
-            yield from self._stores.find_refusals()
-        delay_s = table.max_queue_delay_s
-        slow = [name for name, item in table.sessions.items() if item.loop_delay_s > MAX_LOOP_DELAY_S]
-        if slow and (delay_s > OVERLOAD_DELAY_S or self.leases.backlog_slot_counts[Backlog.REPORTS]):
-            yield Problem(
-                ProblemKind.OVERLOAD,
-                f"the front ends {format_stores(slow)} are overloaded",
-                "give those stores' machines more cores, or add stores",
-            )
-        elif delay_s > OVERLOAD_DELAY_S:
-            yield Problem(
-                ProblemKind.OVERLOAD,
-                f"the registry leader {context.node} is overloaded: workers wait {delay_s:.0f} s",
-                "run fewer workers with more slots each, or give the registry nodes faster cores and disks",
             )

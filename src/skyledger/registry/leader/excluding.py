@@ -8,15 +8,15 @@ from skyledger.protocol.problems import Problem
 from skyledger.protocol.work import Failure
 from skyledger.registry.failure_queries import describe_failed_jobs, list_policy_exclusions
 from skyledger.registry.failures import ExhaustedState
-from skyledger.registry.leader.context import LeaderContext
-from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.context import CampaignContext
+from skyledger.registry.leader.dispatch import CampaignDispatcher
 from skyledger.registry.leader.reporting import Reporter
 
 REVIEW_INTERVAL_S = 0.25
 
 
 class JobExcluder:
-    def __init__(self, context: LeaderContext, dispatcher: Dispatcher, reporter: Reporter) -> None:
+    def __init__(self, context: CampaignContext, dispatcher: CampaignDispatcher, reporter: Reporter) -> None:
         self._context = context
         self._dispatcher = dispatcher
         self._reporter = reporter
@@ -42,11 +42,9 @@ class JobExcluder:
         return [replace(item, is_blocking=False) for item in describe_failed_jobs(campaign, jobs)[1]]
 
     async def _review_failures(self) -> float | None:
-        campaign, scheduler = self._context.machine.latest_campaign, self._dispatcher.scheduler
-        if (
-            campaign is None
-            or campaign.policy.on_exhausted != "exclude"
-            or not any(progress.exhausted for progress in campaign.progress.values())
+        campaign, scheduler = self._context.campaign, self._dispatcher.scheduler
+        if campaign.policy.on_exhausted != "exclude" or not any(
+            progress.exhausted for progress in campaign.progress.values()
         ):
             self._excess_stages, self._withheld = set(), {}
             return None
@@ -54,7 +52,7 @@ class JobExcluder:
             self._withheld = {}
             return REVIEW_INTERVAL_S
         self._reporter.refresh_report()  # The limits must count every job that is excluded below.
-        reports = [aged.report for aged in self._reporter.collect_reports().values()]
+        reports = [aged.report for aged in self._reporter.collect_reports(campaign.name).values()]
         self._excess_stages = stages = {
             stage for site, stage in find_excess_failures(campaign.ledger, reports) if site == campaign.site
         }
@@ -66,5 +64,5 @@ class JobExcluder:
         self._withheld = {
             block: proven.pop(block) for block in list(proven) if campaign.get_stage_name(block) in stages
         }
-        self._dispatcher.set_policy_exclusions(list_policy_exclusions(campaign, proven))
+        self._dispatcher.site.set_policy_exclusions(campaign.name, list_policy_exclusions(campaign, proven))
         return REVIEW_INTERVAL_S

@@ -38,7 +38,7 @@ class JobExplainer:
     dispatcher: Dispatcher
     reporter: Reporter
     receiver: Receiver
-    checkpointer: Checkpointer
+    checkpointer: Checkpointer | None
 
     def explain_jobs(self, campaign: SiteCampaign, block: int, jobs: BitMap) -> Iterator[JobGroup]:
         record = campaign.ledger.records[block]
@@ -80,7 +80,7 @@ class JobExplainer:
             case BlockState.MOVING:
                 owner = campaign.progress[block].pending_owner
                 yield _Part(jobs, "moving", f"waits for the ledger to move it to {owner}")
-            case BlockState.SEALED:
+            case BlockState.SEALED if self.checkpointer:
                 yield _Part(jobs, "sealed", self.checkpointer.describe_sealed_block(campaign, block))
             case _:
                 yield from self._classify_owned_jobs(campaign, block, jobs, is_excluded)
@@ -94,10 +94,10 @@ class JobExplainer:
             awaited = f"{remaining_count:,} more job(s)" if remaining_count else "a store to seal it"
             yield _Part(jobs & progress.done, "done", f"its block waits for {awaited}")
             jobs = jobs - progress.done
-        if (scheduler := self.dispatcher.scheduler) is None or scheduler.campaign is not campaign:
+        if (scheduler := self.dispatcher.get_scheduler(campaign.name)) is None:
             yield _Part(jobs, "waiting", f"{campaign.site} is fetching the plan")
             return
-        for lease in self.dispatcher.leases.list_leases(block, campaign.ledger.records[block].epoch):
+        for lease in scheduler.leases.list_leases(block, campaign.ledger.records[block].epoch):
             if leased := jobs & lease.jobs:
                 age_s = get_time() - lease.granted_at
                 detail = f"attempt {lease.attempt}, leased to {lease.worker} {age_s:.0f} s ago"
@@ -118,7 +118,7 @@ class JobExplainer:
             failed = jobs & progress.find_failed_jobs()
             if retrying := failed - exhausted:
                 state, detail = self._describe_wait(scheduler, block, retrying.min())
-                if state == "queued" and len(self.dispatcher.leases.machines) > 1:
+                if state == "queued" and len(scheduler.leases.machines) > 1:
                     detail += ", preferring a machine that it has not tried"
                 message = find_failure_message(campaign, block, retrying.min())
                 yield _Part(retrying, state, f"{detail}; it failed with {message}", quotes_failure=True)
@@ -133,7 +133,7 @@ class JobExplainer:
                 "waiting",
                 f"needs {len(inputs)} of its {len(campaign.graph.all_inputs[block])} input blocks",
             )
-        if self.dispatcher.is_paused:
+        if campaign.ledger.is_paused or self.dispatcher.is_site_paused:
             return "paused", f"{'the campaign' if campaign.ledger.is_paused else f'site {site}'} is paused"
         if campaign.awaits_adoption(block):
             return "waiting", "its block adopts the first instance's results once a reader needs them"
@@ -142,13 +142,13 @@ class JobExplainer:
         detail = f"{scheduler.queue.count_jobs_before(block, job):,} job(s) come first"
         if not self.dispatcher.knows_all_leases:
             return "queued", f"{detail}, and a new leader waits for the workers to list their leases"
-        if not self.dispatcher.leases.slot_count:
+        if not scheduler.leases.slot_count:
             return (
                 "queued",
                 f"{detail}, and no worker at {site} can run version {campaign.ledger.pipeline.version}",
             )
         ((demand, _),) = scheduler.queue.demands.split_jobs(block, BitMap([job]))
-        if not self.dispatcher.leases.count_concurrent_jobs(demand):
+        if not scheduler.leases.count_concurrent_jobs(demand):
             return "queued", f"{detail}, and no worker at {site} has {demand}"
         if demand.time_limit_s:
             return (
@@ -162,14 +162,14 @@ class JobExplainer:
             return "queued", f"{detail}, and the stores of {site} have little free space"
         if scheduler.queue.is_throttled and block not in scheduler.queue.unleased:
             return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
-        return "queued", f"{detail}, on {self.dispatcher.leases.slot_count:,} slot(s)"
+        return "queued", f"{detail}, on {scheduler.leases.slot_count:,} slot(s)"
 
     def _describe_silence(self, site: str) -> str | None:
         age_s = self.reporter.collect_reports()[site].age_s
         return f"{site} has been silent for {age_s:.0f} s" if age_s > STALE_AFTER_S else None
 
     def _list_missing_inputs(self, campaign: SiteCampaign, block: int) -> list[MissingInput]:
-        scheduler, missing = self.dispatcher.scheduler, []
+        scheduler, missing = self.dispatcher.get_scheduler(campaign.name), []
         for source in campaign.graph.all_inputs[block]:
             job_count = campaign.graph.job_counts[source]
             if scheduler and scheduler.queue.is_unreadable(source):

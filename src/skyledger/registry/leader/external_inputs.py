@@ -26,7 +26,7 @@ from skyledger.protocol.release import (
     list_input_names,
 )
 from skyledger.protocol.store import FIRST_BULK_LANE
-from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.context import CampaignContext
 from skyledger.registry.leader.peers import Peers
 
 MAX_QUERY_BLOCKS = 1024
@@ -44,11 +44,11 @@ class _Comparison:
 
 
 class ExternalInputMonitor:
-    def __init__(self, context: LeaderContext, peers: Peers) -> None:
+    def __init__(self, context: CampaignContext, peers: Peers) -> None:
         self._context = context
         self._peers = peers
         self._stores = LeaderClient(context.network, context.cluster.list_nodes(context.site, Role.STORE))
-        self._subject: tuple[str, list[str]] | None = None  # The open campaign, and its external inputs.
+        self._names: list[str] | None = None  # Of the external inputs.
         self._comparisons: list[_Comparison] = []
         self._problems: list[Problem] = []
         self._is_finished = asyncio.Event()
@@ -68,12 +68,12 @@ class ExternalInputMonitor:
 
     def _follow_campaign(self) -> Campaign | None:
         """Return the open campaign if it has external inputs."""
-        campaign = self._context.machine.ledger.latest_campaign
-        if campaign is None or campaign.is_closed:
+        campaign = self._context.campaign.ledger
+        if campaign.is_closed:
             return None
         names = list_input_names(campaign.pipelines)
-        if self._subject != (campaign.name, names):
-            self._subject = (campaign.name, names)
+        if self._names != names:
+            self._names = names
             self._comparisons = [_Comparison(names)]
             self._problems = []
             self._is_finished = asyncio.Event()
@@ -82,7 +82,7 @@ class ExternalInputMonitor:
     async def _compare_blocks(self) -> float | None:
         if (campaign := self._follow_campaign()) is None or self._is_finished.is_set():
             return None
-        # A successor may replace these attributes during a call.
+        # A pipeline update may replace these attributes during a call.
         comparisons, problems, is_finished = self._comparisons, self._problems, self._is_finished
         for comparison in comparisons:
             if not (blocks := (campaign.accepted_blocks - comparison.blocks)[:MAX_QUERY_BLOCKS]):

@@ -14,7 +14,7 @@ from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.reuse import MatchRequest
 from skyledger.protocol.work import FileCheck, FileCheckState
 from skyledger.registry.leader.context import RETRY_INTERVAL_S
-from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.dispatch import CampaignDispatcher
 from skyledger.system.clock import get_time, wait_for_event
 
 MAX_CHECK_FILES = 1 << 15
@@ -24,7 +24,7 @@ AVOIDANCE_S = 60.0  # After a failed check, a machine gets another only if no ot
 
 
 class FileCheckDispatcher:
-    def __init__(self, dispatcher: Dispatcher, term: int) -> None:
+    def __init__(self, dispatcher: CampaignDispatcher, term: int) -> None:
         self._dispatcher = dispatcher
         self._check_ids = itertools.count(term << 32)
         self._has_free_worker = asyncio.Event()
@@ -86,7 +86,7 @@ class FileCheckDispatcher:
         check = FileCheck(next(self._check_ids), request.plan.campaign, msgspec.msgpack.encode(request))
         table.checks[worker] = check, result.set_result
         try:
-            self._dispatcher.answer_worker(worker)
+            self._dispatcher.site.answer_worker(worker)
             # A restart of the scheduler replaces `table`.
             while table is self._dispatcher.leases.evidence and get_time() < deadline:
                 await asyncio.wait([result], timeout=RETRY_INTERVAL_S)

@@ -125,7 +125,9 @@ class OutcomeRecorder:
             raise RpcError(ErrorCode.INVALID, f"spooled rows have fewer than {self._majority} holders")
         if request.cancelled_slot_seconds > 0:
             entries.append(
-                SlotsUsed(context.get_campaign(None).name, speculative=request.cancelled_slot_seconds)
+                SlotsUsed(
+                    context.get_campaign(request.campaign).name, speculative=request.cancelled_slot_seconds
+                )
             )
         if (fetches := request.fetches) and request.completions:
             campaign = request.completions[0].campaign

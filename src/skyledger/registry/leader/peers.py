@@ -99,10 +99,12 @@ class Peers:
             return "slow" if self._leaders[site] in self._connected_nodes else "down"
         return "relayed" if self._context.network.is_rerouted(self._leaders[site], CONTROL_LANE) else "direct"
 
-    def get_reports(self) -> dict[str, AgedReport]:
+    def get_reports(self, campaign: str | None = None) -> dict[str, AgedReport]:
         now = get_time()
         return {
-            site: AgedReport(report, now - self._last_report_times[site])
+            site: AgedReport(
+                report.select_campaign(campaign) if campaign else report, now - self._last_report_times[site]
+            )
             for site, report in self._reports.items()
         }
 
@@ -221,8 +223,8 @@ class Peers:
     async def _commit_silence(self) -> None:
         """Commit one entry per second of silence, until the site can be fenced."""
         machine = self._context.machine
-        if campaign := machine.latest_campaign:
-            max_s = campaign.policy.fence_after_s + 1
+        if machine.campaigns:
+            max_s = machine.ledger.fence_after_s + 1
             silent_seconds = {
                 site: int(min(timer.silent_s, max_s))
                 for site, timer in self._fence_timers.items()

@@ -94,6 +94,7 @@ class Publisher:
                 request.campaign_count,
                 request.request_id,
                 request.resume_count,
+                allows_open_campaigns=True,
             )
         )
         if decision.refusal:

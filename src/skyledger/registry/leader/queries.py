@@ -3,6 +3,9 @@
 import asyncio
 import itertools
 import time
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from skyledger.ledger import view
 from skyledger.ledger.outages import estimate_fence_cost
@@ -15,13 +18,14 @@ from skyledger.protocol.operator import (
     CampaignQuery,
     CampaignRecords,
     FenceCost,
+    OpenCampaign,
     Status,
 )
-from skyledger.protocol.sites import AgedReport
+from skyledger.protocol.sites import AgedReport, select_reports
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.finish_estimate import FinishEstimator
+from skyledger.registry.leader.campaign_services import CampaignSupervisor
 from skyledger.registry.leader.context import LeaderContext, attempt_step
-from skyledger.registry.leader.external_inputs import ExternalInputMonitor
 from skyledger.registry.leader.freezing import ViewFreezer
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
@@ -32,6 +36,13 @@ from skyledger.system.clock import get_time
 SAMPLE_INTERVAL_S = 0.5
 
 
+@dataclass
+class _Trackers:
+    stalls: StallDetector
+    estimator: FinishEstimator | None  # None before the first campaign.
+    summary: OpenCampaign | None = None  # From the latest status.
+
+
 class QueryHandler:
     def __init__(
         self,
@@ -39,17 +50,15 @@ class QueryHandler:
         link: LedgerLink,
         peers: Peers,
         reporter: Reporter,
-        external_inputs: ExternalInputMonitor,
+        campaigns: CampaignSupervisor,
     ) -> None:
         self._context = context
         self._link = link
         self._peers = peers
         self._reporter = reporter
-        self._external_inputs = external_inputs
+        self._campaigns = campaigns
         self._freezer = ViewFreezer(context)
-        cluster = context.cluster
-        self._stalls = StallDetector({site: cluster.get_pack_copies(site) for site in cluster.sites})
-        self._estimator: FinishEstimator | None = None
+        self._trackers: dict[str | None, _Trackers] = {}  # By current campaign.
         self._status_lock = asyncio.Lock()  # Keeps the logged views in the order of the replies.
 
     def start(self) -> None:
@@ -57,23 +66,36 @@ class QueryHandler:
 
     async def _sample_status(self) -> float:
         """The frozen view and the stall detector need a recent status even if no operator asks for one."""
-        await self.build_status(self._context.machine.latest_campaign)
+        campaigns = self._context.machine.current_campaigns
+        names = {None, *(campaign.name for campaign in campaigns)}
+        self._trackers = {name: item for name, item in self._trackers.items() if name in names}
+        for campaign in campaigns:
+            await self.build_status(campaign)
+        if not campaigns:
+            await self.build_status(None)
         return SAMPLE_INTERVAL_S
 
     async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
         context = self._context
-        await self._external_inputs.wait_for_last_blocks()
+        latest = context.machine.latest_campaign
+        if services := self._campaigns.services.get(query.campaign or (latest.name if latest else "")):
+            await services.external_inputs.wait_for_last_blocks()
         await context.group.confirm_leadership()
         self._reporter.refresh_report()
-        return await self.build_status(
+        status = await self.build_status(
             context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
         )
+        for campaign in context.machine.ledger.list_open_campaigns():
+            if not (trackers := self._get_trackers(campaign.name)).summary:
+                await self.build_status(context.get_campaign(campaign.name))
+            if trackers.summary:
+                status.open_campaigns.append(replace(trackers.summary, share=campaign.share))
+        return status
 
-    async def confirm_ledger(self, _caller: Identity, _request: None) -> CampaignQuery:
+    async def confirm_ledger(self, _caller: Identity, _request: None) -> list[str]:
         if not (self._link.is_fresh and await attempt_step(self._link.confirm_copy)):
             raise RpcError(ErrorCode.UNAVAILABLE, f"site {self._context.site} has no ledger quorum")
-        campaign = self._context.machine.latest_campaign
-        return CampaignQuery(campaign.name if campaign else None)
+        return [campaign.name for campaign in self._context.machine.current_campaigns]
 
     async def list_campaigns(self, _caller: Identity, _request: None) -> list[CampaignListing]:
         await self._context.group.confirm_leadership()
@@ -114,7 +136,7 @@ class QueryHandler:
         campaign = self._context.get_campaign(None)
         status = await self.build_status(campaign)
         report = self._reporter.collect_reports()[fence.site].report
-        return estimate_fence_cost(campaign.ledger, report, status.sites)
+        return estimate_fence_cost(self._context.machine.ledger, report, status.sites)
 
     async def build_status(self, campaign: SiteCampaign | None) -> Status:
         if campaign and (self._link.is_fresh or not campaign.state.frozen_view):
@@ -132,15 +154,28 @@ class QueryHandler:
                 self._freezer.record_fresh_status(campaign, status)
             else:
                 await self._freezer.freeze_status(campaign, status)
+            if campaign and campaign not in self._context.machine.current_campaigns:
+                own, state = status.sites[campaign.site], campaign.state  # No report has these any more.
+                own.slot_seconds, own.store_bytes = state.slot_seconds, state.store_bytes
+                own.refused_job_count = state.refused_job_count
+                return status
+            trackers, reports = self._get_trackers(status.campaign), select_reports(reports, status.campaign)
             # A rejoining leader hears no worker or store, so it would report them as missing.
-            if campaign is self._context.machine.latest_campaign and not self._context.is_rejoining:
+            if not self._context.is_rejoining:
                 activities = {site: aged.report.activity for site, aged in reports.items()}
-                status.add_problems(self._stalls.update_problems(status, activities, get_time()))
-                if campaign:
-                    if self._estimator is None or self._estimator.ledger is not campaign.ledger:
-                        self._estimator = FinishEstimator(campaign.ledger)
-                    self._estimator.add_estimate(status, reports, get_time())
+                status.add_problems(trackers.stalls.update_problems(status, activities, get_time()))
+                if trackers.estimator:
+                    trackers.estimator.add_estimate(status, reports, get_time())
+            trackers.summary = view.describe_open_campaign(records, status, reports) if records else None
             return status
+
+    def _get_trackers(self, name: str | None) -> _Trackers:
+        if name not in self._trackers:
+            cluster = self._context.cluster
+            stalls = StallDetector({site: cluster.get_pack_copies(site) for site in cluster.sites})
+            estimator = FinishEstimator(self._context.get_campaign(name).ledger) if name else None
+            self._trackers[name] = _Trackers(stalls, estimator)
+        return self._trackers[name]
 
 
 def collect_records(site_campaign: SiteCampaign) -> CampaignRecords:

@@ -4,8 +4,8 @@ import logging
 
 from skyledger.protocol.ledger import Reassign, Rejoin
 from skyledger.registry.entries import PendingReassignment
-from skyledger.registry.leader.context import LeaderContext
-from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.context import CampaignContext
+from skyledger.registry.leader.dispatch import CampaignDispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.reporting import Reporter
@@ -26,10 +26,10 @@ REVIEW_INTERVAL_S = 0.25
 class Reassigner:
     def __init__(
         self,
-        context: LeaderContext,
+        context: CampaignContext,
         link: LedgerLink,
         peers: Peers,
-        dispatcher: Dispatcher,
+        dispatcher: CampaignDispatcher,
         reporter: Reporter,
     ) -> None:
         self._context = context
@@ -37,14 +37,15 @@ class Reassigner:
         self._peers = peers
         self._dispatcher = dispatcher
         self._reporter = reporter
-        self._machine = ReassignmentMachine(context.machine)
+        self._machine = ReassignmentMachine(context.machine, context.campaign)
 
     def start(self) -> None:
         sources = self._peers.reports_received, self._link.changed
         self._context.run_on_events(self._review_ownership, *sources, min_interval_s=REVIEW_INTERVAL_S)
 
     async def _review_ownership(self) -> float | None:
-        aged_reports, sites = self._reporter.collect_reports(), self._peers.list_connected_sites()
+        aged_reports = self._reporter.collect_reports(self._context.campaign.name)
+        sites = self._peers.list_connected_sites()
         event = SitesObserved(
             reports={site: aged_reports[site].report for site in (self._context.site, *sites)},
             silent_seconds=self._peers.measure_silence(),
@@ -58,14 +59,14 @@ class Reassigner:
         for instruction in self._machine.handle_event(event, get_time()):
             match instruction:
                 case WithholdBlocks(blocks):
-                    self._dispatcher.withhold_blocks(blocks)
-                case PendingReassignment(campaign):
+                    self._dispatcher.site.withhold_blocks(self._context.campaign.name, blocks)
+                case PendingReassignment():
                     await self._context.commit_entry(instruction)
-                    await self._handle_event(MovesCommitted(campaign))
+                    await self._handle_event(MovesCommitted())
                 case Reassign():
                     await self._propose_moves(instruction)
                 case Rejoin():
-                    refused_job_count = self._context.get_campaign(None).state.refused_job_count
+                    refused_job_count = self._context.campaign.state.refused_job_count
                     logger.info("rejoining; %d results were refused", refused_job_count)
                     await self._link.propose_command(instruction)
 

@@ -55,7 +55,7 @@ class Receiver:
         context: LeaderContext,
         repairer: Repairer,
         replicator: BlockReplicator,
-        get_priority: Callable[[int], float],
+        get_priority: Callable[[str, int], float],
     ) -> None:
         self._context = context
         self._repairer = repairer
@@ -74,12 +74,16 @@ class Receiver:
         entry_applied = self._context.watch_entries(LedgerDelta, Receipt)
         self._context.run_on_events(self._fetch_missing_blocks, entry_applied, reports_received)
 
-    def list_missing_inputs(self) -> list[FileRef] | None:
+    def list_missing_inputs(self, campaign: str) -> list[FileRef] | None:
         """Return the accepted blocks that this site's jobs wait for, or None during a long scan."""
         self._scan_ledger()
         if self._unscanned:
             return None
-        return [offer.seal.manifest for offer in self._missing[Purpose.INPUT].values()]
+        return [
+            offer.seal.manifest
+            for (name, _), offer in self._missing[Purpose.INPUT].items()
+            if name == campaign
+        ]
 
     def get_failed_transfer(self, seal: Seal) -> FailedTransfer | None:
         offer = self._missing[Purpose.INPUT].get((seal.manifest.campaign, seal.manifest.block))
@@ -139,7 +143,7 @@ class Receiver:
 
     async def _transfer_block(self, campaign: SiteCampaign, offer: Offer, purpose: Purpose) -> Availability:
         seal, block = offer.seal, offer.seal.manifest.block
-        priority = self._get_priority(block) if purpose == Purpose.INPUT else rank_offer(offer)
+        priority = self._get_priority(campaign.name, block) if purpose == Purpose.INPUT else rank_offer(offer)
         try:
             result = await self._replicator.replicate_block(
                 campaign, seal, purpose, priority, with_inputs=offer.with_inputs

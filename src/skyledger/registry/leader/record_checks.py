@@ -24,8 +24,8 @@ from skyledger.protocol.software import (
 )
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.leader.context import LeaderContext
-from skyledger.registry.leader.dispatch import Dispatcher
-from skyledger.registry.scheduling.evidence import RecordPoll
+from skyledger.registry.leader.dispatch import CampaignDispatcher, Dispatcher
+from skyledger.registry.scheduling.evidence import RecordPoll, WorkerEnvironmentTable
 from skyledger.software.own_changes import find_changed_own_file
 from skyledger.software.records import MAX_RECORD_COUNT, Record
 from skyledger.specs.pipeline import UNOBSERVED_ENVIRONMENT, PipelineSpec
@@ -44,18 +44,21 @@ class RecordVerifier:
         self._dispatcher = dispatcher
         self._check_ids = itertools.count(context.term << 32)
         self._lock = asyncio.Lock()  # A worker runs one check at a time.
+        self._poll: RecordPoll | None = None
         self._verdicts: TTLCache[tuple[bytes, UseKey], str] = TTLCache(
             MAX_RECORD_COUNT, VERDICT_LIFETIME_S, get_time
         )
         context.problem_sources.append(self._find_slow_workers)
 
-    async def find_obstacles(self, query: ReuseQuery, pipeline_digest: bytes) -> list[str]:
-        """Return what prevents the reuse of each use for the open campaign, or ""."""
+    async def find_obstacles(
+        self, query: ReuseQuery, campaign: CampaignDispatcher, pipeline_digest: bytes
+    ) -> list[str]:
+        """Return what prevents the reuse of each use for an open campaign, or ""."""
         async with self._lock:
             verdicts = {use.key: self._verdicts.get((pipeline_digest, use.key)) for use in query.uses}
             new_uses = [use for use in query.uses if verdicts[use.key] is None]
             for use, verdict in zip(
-                new_uses, await self._judge_uses(replace(query, uses=new_uses)), strict=True
+                new_uses, await self._judge_uses(replace(query, uses=new_uses), campaign), strict=True
             ):
                 if verdict is None:
                     raise RpcError(ErrorCode.UNAVAILABLE, "no worker can check the results' software")
@@ -70,10 +73,11 @@ class RecordVerifier:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(REUSE_QUERY_TIMEOUT_S), self._lock:
                 if set(await self._context.stores.ensure_replicas(files, options)) <= {Availability.HELD}:
-                    return await self._judge_uses(query, is_preview=True)
+                    return await self._judge_uses(query, None)
         return [None] * len(query.uses)
 
-    async def _judge_uses(self, query: ReuseQuery, *, is_preview: bool = False) -> list[str | None]:
+    async def _judge_uses(self, query: ReuseQuery, campaign: CampaignDispatcher | None) -> list[str | None]:
+        """A preview has no `campaign`."""
         verdicts: list[str | None] = []
         items: dict[int, CheckedRecord] = {}
         accepted = query.pipeline.stages[query.stage].reuse_environments
@@ -94,7 +98,7 @@ class RecordVerifier:
             if not name and (item.checks_own_files or item.checks_environment):
                 items[index] = item
         for batch in split_batches(list(items), MAX_CHECKED_RECORDS):
-            answers = await self._ask_workers(query, [items[index] for index in batch], is_preview=is_preview)
+            answers = await self._ask_workers(query, [items[index] for index in batch], campaign)
             for position, index in enumerate(batch):
                 causes = (
                     f"{facts[position]} (worker {worker}, environment {query.uses[index].digest[:12]})"
@@ -105,22 +109,26 @@ class RecordVerifier:
         return verdicts
 
     async def _ask_workers(
-        self, query: ReuseQuery, records: list[CheckedRecord], *, is_preview: bool
+        self, query: ReuseQuery, records: list[CheckedRecord], campaign: CampaignDispatcher | None
     ) -> dict[str, tuple[str, ...]]:
         """Return the answers of the present workers, unless they leave first."""
-        table = self._dispatcher.leases.evidence
+
+        def get_table() -> WorkerEnvironmentTable:
+            return (campaign.leases if campaign else self._dispatcher.workers).evidence
+
+        table, is_preview = get_table(), campaign is None
         # Once the next campaign's code is installed, every worker may have a problem with the open one.
         workers = table.list_workers() or (list(table.faulty_workers) if is_preview else [])
         pipeline = replace(query.pipeline, parameters={}, submitted_files=b"")
         check = RecordCheck(next(self._check_ids), pipeline, query.stage, records)
-        poll = table.record_poll = RecordPoll(check, get_time(), dict.fromkeys(workers), {})
+        poll = self._poll = table.record_poll = RecordPoll(check, get_time(), dict.fromkeys(workers), {})
         try:
             for batch in split_batches(workers, WORKERS_PER_TURN):
-                for worker in filter(self._dispatcher.leases.workers.__contains__, batch):
+                for worker in filter(self._dispatcher.workers.workers.__contains__, batch):
                     self._dispatcher.answer_worker(worker)
                 await asyncio.sleep(0)
             while poll.pending_workers:
-                if table is not self._dispatcher.leases.evidence:
+                if table is not get_table():
                     raise RpcError(ErrorCode.UNAVAILABLE, "the scheduler has restarted")
                 worker = next(iter(poll.pending_workers))
                 if table.has_worker(worker) or (is_preview and worker in table.faulty_workers):
@@ -128,11 +136,11 @@ class RecordVerifier:
                 else:
                     del poll.pending_workers[worker]
         finally:
-            table.record_poll = None
+            self._poll = table.record_poll = None
         return poll.answers
 
     def _find_slow_workers(self) -> Iterator[Problem]:
-        poll = self._dispatcher.leases.evidence.record_poll
+        poll = self._poll
         if poll and poll.pending_workers and get_time() - poll.started_at > SLOW_CHECK_S:
             yield Problem(
                 ProblemKind.ENVIRONMENTS,

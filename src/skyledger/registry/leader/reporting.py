@@ -1,41 +1,49 @@
 """Describes this site to the other sites."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from skyledger.net.rpc import Identity
-from skyledger.protocol.problems import Problem, ProblemKind
-from skyledger.protocol.sites import Activity, AgedReport, Capacity, RunningLease, SiteReport
+from skyledger.protocol.problems import Problem
+from skyledger.protocol.sites import AgedReport, Capacity, SiteReport, select_reports
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.failure_queries import describe_waiting_jobs
-from skyledger.registry.failures import ExhaustedState
-from skyledger.registry.frontier import awaits_checkpoint
-from skyledger.registry.leader.adopting import has_due_adoption
 from skyledger.registry.leader.auditing import Auditor
-from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.receiving import Receiver
-from skyledger.registry.leader.replication import BlockReplicator, describe_loss
-from skyledger.registry.leader.reusing import Reuser
-from skyledger.registry.leader.sealing import Sealer
-from skyledger.registry.leader.software_conflicts import SoftwareMonitor
 from skyledger.registry.leader.store_routes import StoreRouteMonitor
 from skyledger.registry.leader.stores import StoreMonitor
+from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.system.clock import get_time
 
 MAX_PROBLEMS_PER_SOURCE = 32
 MAX_REPORT_AGE_S = 0.2  # Below the peers' poll interval, so that each poll gets a new version.
 
 
-def _list_done_blocks(campaign: SiteCampaign) -> tuple[tuple[int, int, int], ...]:
+def list_done_blocks(campaign: SiteCampaign) -> tuple[tuple[int, int, int], ...]:
     records = campaign.ledger.records
     return tuple((block, records[block].epoch, len(item.done)) for block, item in campaign.progress.items())
+
+
+def collect_problems(context: LeaderContext) -> list[Problem]:
+    sources = context.problem_sources
+    return [item for find in sources for item in itertools.islice(find(), MAX_PROBLEMS_PER_SOURCE)]
+
+
+def describe_workers(capacity: Capacity, workers: LeaseTable, *, is_known: bool) -> Capacity:
+    return replace(
+        capacity,
+        worker_count=workers.worker_count,
+        slot_count=workers.slot_count,
+        can_work=capacity.can_hand_off and workers.slot_count > 0 and not capacity.is_paused,
+        is_known=is_known,
+        worker_sizes=workers.list_largest_sizes(),
+    )
 
 
 class Reporter:
@@ -47,14 +55,9 @@ class Reporter:
         monitor: StoreMonitor,
         store_routes: StoreRouteMonitor,
         auditor: Auditor,
-        replicator: BlockReplicator,
         dispatcher: Dispatcher,
         receiver: Receiver,
-        sealer: Sealer,
-        checkpointer: Checkpointer,
         node_health: NodeHealthMonitor,
-        reuser: Reuser,
-        software: SoftwareMonitor,
     ) -> None:
         self._context = context
         self._link = link
@@ -62,27 +65,26 @@ class Reporter:
         self._monitor = monitor
         self._store_routes = store_routes
         self._auditor = auditor
-        self._replicator = replicator
         self._dispatcher = dispatcher
         self._receiver = receiver
-        self._sealer = sealer
-        self._checkpointer = checkpointer
         self._node_health = node_health
-        self._reuser = reuser
-        self._software = software
+        # By current campaign, oldest first: what adds its state to the site's report.
+        self.campaign_sources: dict[str, Callable[[SiteReport], SiteReport]] = {}
         self._versions = itertools.count(1)
         self._report = context.build_empty_report(context.site)
         self._started_at = get_time()
         self._built_at = float("-inf")
-        context.problem_sources.append(self._find_lost_inputs)
 
     def refresh_report(self) -> None:
         """Make the next reports count every job that is done now."""
         self._report, self._built_at = self._build_report(), get_time()
 
-    def collect_reports(self) -> dict[str, AgedReport]:
-        campaign = self._context.machine.latest_campaign
-        has_new_owners = campaign and campaign.ledger.ownership_sequence > self._report.ledger_sequence
+    def collect_reports(self, campaign: str | None = None) -> dict[str, AgedReport]:
+        """Without `campaign`, each report is about the site's latest, and has the others."""
+        has_new_owners = any(
+            item.ledger.ownership_sequence > self._report.ledger_sequence
+            for item in self._context.machine.current_campaigns
+        )
         # An operator's certificate is in use only while the command runs.
         has_new_warning = self._context.network.expiry_tracker.warned_at >= self._built_at
         if has_new_owners or has_new_warning or get_time() - self._built_at > MAX_REPORT_AGE_S:
@@ -92,36 +94,36 @@ class Reporter:
         # The counts must include a site that has left the cluster file.
         for site in sorted(self._context.machine.ledger.list_known_sites() - reports.keys()):
             reports[site] = AgedReport(self._context.build_empty_report(site), get_time() - self._started_at)
-        return reports
+        return select_reports(reports, campaign) if campaign else reports
 
     async def get_reports(self, caller: Identity, omitted_sites: list[str]) -> list[AgedReport]:
         omitted, reports, now = {caller.site, *omitted_sites}, self.collect_reports(), get_time()
         return [replace(aged, sender_time=now) for site, aged in reports.items() if site not in omitted]
 
     def _build_report(self) -> SiteReport:
-        context, campaign = self._context, self._context.machine.latest_campaign
+        context = self._context
         if context.is_rejoining:  # The other services have not started.
-            return replace(
+            report = replace(
                 context.build_empty_report(context.site),
                 version=(context.term, next(self._versions)),
                 ledger_sequence=context.machine.ledger.sequence,
-                campaign=campaign.name if campaign else None,
-                done_blocks=_list_done_blocks(campaign) if campaign else (),
                 problems=(context.gate.build_problem(),),
                 ledger_age_s=self._link.age_s,
             )
-        scheduler = self._dispatcher.scheduler
-        exhausted = scheduler.attributor.classify_all_jobs() if scheduler else {}
-        problems = describe_waiting_jobs(campaign, exhausted) if campaign else []
-        for find_problems in context.problem_sources:
-            problems += itertools.islice(find_problems(), MAX_PROBLEMS_PER_SOURCE)
+            return _combine_reports(
+                report,
+                [
+                    replace(report, campaign=item.name, done_blocks=list_done_blocks(item))
+                    for item in context.machine.current_campaigns
+                ],
+            )
         inbound_links, relayed_bytes = self._monitor.traffic.sum_counters()
         report = replace(
             context.build_empty_report(context.site),
             version=(context.term, next(self._versions)),
             ledger_sequence=context.machine.ledger.sequence,
             capacity=self._describe_capacity(),
-            problems=tuple(problems),
+            problems=tuple(collect_problems(context)),
             refused_file_count=self._receiver.refused_file_count + self._monitor.count_refused_files(),
             inbound_links=inbound_links,
             slow_transfers=self._receiver.list_slow_transfers(),
@@ -137,102 +139,25 @@ class Reporter:
             ledger_age_s=self._link.age_s,
             has_store_route=self._store_routes.has_route,
         )
-        if campaign is None:
-            return report
-        records = campaign.ledger.records
-        exhausted_blocks = tuple(
-            (block, records[block].epoch, len(jobs))
-            for block, item in campaign.progress.items()
-            if item.exhausted and (jobs := campaign.remove_excluded_jobs(block, item.exhausted))
+        return _combine_reports(
+            report, [extend_report(report) for extend_report in self.campaign_sources.values()]
         )
-        failed_blocks = {block for block, _, _ in exhausted_blocks}
-        for aged in self._peers.get_reports().values():
-            if aged.report.campaign == campaign.name:
-                failed_blocks.update(block for block, _, _ in aged.report.exhausted_blocks)
-        return replace(
-            report,
-            campaign=campaign.name,
-            started_stages=tuple(self._dispatcher.leases.unfinished_counts),
-            own_file_uses=self._software.list_own_file_uses(),
-            done_blocks=_list_done_blocks(campaign),
-            excluded_blocks=tuple(
-                (block, records[block].epoch, len(item.excluded))
-                for block, item in campaign.progress.items()
-                if item.excluded
-            ),
-            is_quiescent=all(
-                state.needs_operator for state in exhausted if state is not ExhaustedState.PROVEN
-            )
-            and self._is_quiescent(campaign),
-            may_inherit_schema=self._reuser.may_inherit_schema(campaign, failed_blocks),
-            activity=Activity(
-                has_plan=campaign.state.has_plan,
-                lease=self._describe_oldest_lease(),
-                seal=self._sealer.get_oldest_block(),
-                checkpoint=self._checkpointer.find_waiting_block(campaign),
-                has_deferred_jobs=ExhaustedState.DEFERRED in exhausted,
-            ),
-            refused_workers=scheduler.list_refused_workers() if scheduler else (),
-            refused_job_count=campaign.state.refused_job_count,
-            exhausted_blocks=exhausted_blocks,
-            failed_job_count=sum(job_count for _, _, job_count in exhausted_blocks),
-            slot_seconds=replace(campaign.state.slot_seconds),
-            store_bytes=replace(campaign.state.store_bytes),
-        )
-
-    def _describe_oldest_lease(self) -> RunningLease | None:
-        scheduler, lease = self._dispatcher.scheduler, self._dispatcher.leases.find_oldest_lease()
-        if scheduler is None or lease is None or self._dispatcher.leases.workers[lease.worker].late_since:
-            return None
-        pipeline, estimate = scheduler.campaign.ledger.pipeline, scheduler.estimate_duration(lease.block)
-        stage = pipeline.stages[scheduler.campaign.get_stage_name(lease.block)]
-        return RunningLease(
-            worker=lease.worker,
-            block=lease.block,
-            age_s=get_time() - lease.granted_at,
-            expected_s=stage.timeout_s or (estimate.p90_s if estimate else 0.0),
-            has_unreported_jobs=len(lease.unfinished) < len(lease.jobs),
-        )
-
-    def _find_lost_inputs(self) -> Iterator[Problem]:
-        if campaign := self._context.machine.latest_campaign:
-            remedy = "restart a store with a disk that has the file, or run `skyledger cancel`"
-            for manifest in self._replicator.list_losses(campaign):
-                yield Problem(ProblemKind.LOST_FILE, describe_loss(manifest), remedy, is_blocking=True)
 
     def _describe_capacity(self) -> Capacity:
-        leases, scheduler = self._dispatcher.leases, self._dispatcher.scheduler
-        has_stores = self._monitor.can_store_packs() and not self._store_routes.is_isolated
-        return Capacity(
-            worker_count=leases.worker_count,
-            slot_count=leases.slot_count,
+        capacity = Capacity(
             store_count=self._monitor.count_writable_stores(),
-            can_work=has_stores and leases.slot_count > 0 and not self._context.machine.is_paused,
-            is_known=self._dispatcher.knows_all_leases,
-            has_runnable_jobs=scheduler is None or scheduler.queue.has_jobs,
-            job_seconds=scheduler.estimate_slot_seconds() if scheduler else {},
-            speed_factor=scheduler.throughput.speed_factor if scheduler else 1.0,
+            has_runnable_jobs=True,
             is_paused=self._context.machine.is_paused,
             has_silent_workers=self._dispatcher.has_silent_workers,
             pack_copies=self._context.cluster.get_pack_copies(self._context.site),
-            worker_sizes=leases.list_largest_sizes(),
-            can_hand_off=has_stores,
-            has_low_space=scheduler is not None and scheduler.queue.space.is_low,
-            awaits_space=scheduler is not None and scheduler.queue.find_shard_awaited_for_space() is not None,
+            can_hand_off=self._monitor.can_store_packs() and not self._store_routes.is_isolated,
             has_down_store=bool(self._monitor.list_down_stores()),
-            job_bytes=scheduler.queue.space.estimate_job_bytes() if scheduler else {},
+        )
+        return describe_workers(
+            capacity, self._dispatcher.workers, is_known=self._dispatcher.knows_all_leases
         )
 
-    def _is_quiescent(self, campaign: SiteCampaign) -> bool:
-        scheduler = self._dispatcher.scheduler
-        return not (
-            scheduler is None
-            or scheduler.queue.has_jobs
-            or any(not lease.is_cancelled for lease in self._dispatcher.leases)
-            or any(awaits_checkpoint(campaign, block) for block in campaign.progress)
-            or campaign.list_stale_schema_blocks()
-            or has_due_adoption(campaign)
-            or any(map(campaign.can_match, campaign.ledger.unaccepted_blocks[campaign.site]))
-            or (missing_inputs := self._receiver.list_missing_inputs()) is None
-            or not set(missing_inputs).issubset(self._replicator.lost_manifests)
-        )
+
+def _combine_reports(site_report: SiteReport, campaign_reports: list[SiteReport]) -> SiteReport:
+    *others, latest = campaign_reports or [site_report]
+    return replace(latest, others=tuple(others)) if others else latest

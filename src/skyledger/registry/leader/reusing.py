@@ -1,7 +1,6 @@
 """Has a store match each block of a successor with its sources, before any job of it is leased (R17)."""
 
 import itertools
-import math
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -22,8 +21,13 @@ from skyledger.protocol.work import Completion, CompletionStatus
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, BlockSealed, Entry, PlanHeld
 from skyledger.registry.leader.adopting import MAX_UNREACHABLE_S, Adopter
-from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext, log_failed_step
-from skyledger.registry.leader.dispatch import Dispatcher
+from skyledger.registry.leader.context import (
+    RETRY_INTERVAL_S,
+    CampaignContext,
+    LeaderContext,
+    log_failed_step,
+)
+from skyledger.registry.leader.dispatch import CampaignDispatcher
 from skyledger.registry.leader.file_checks import FileCheckDispatcher
 from skyledger.registry.leader.record_checks import RecordVerifier
 from skyledger.system.backoff import Backoff
@@ -46,24 +50,27 @@ class _Failure(NamedTuple):
 
 
 class Reuser:
-    def __init__(self, context: LeaderContext, dispatcher: Dispatcher, adopter: Adopter) -> None:
+    def __init__(
+        self,
+        context: CampaignContext,
+        dispatcher: CampaignDispatcher,
+        adopter: Adopter,
+        verifier: RecordVerifier,
+    ) -> None:
         self._adopter = adopter
         adopter.match_due.add_callback(self._add_candidates)
         self._context = context
         self._dispatcher = dispatcher
         self._file_checks = FileCheckDispatcher(dispatcher, context.term)
-        self.verifier = RecordVerifier(context, dispatcher)
+        self._verifier = verifier
         self._loading_deadline: float | None = None  # Set while a worker has the current pipeline version.
         self._has_started_matches = False
-        self._departure_times: dict[int, float] = {}  # By worker count: when it last fell to that value.
-        dispatcher.leases.evidence.removals.add_callback(self._record_departure)
         self._max_match_count = MATCHES_PER_STORE * len(context.cluster.sites[context.site].stores)
-        self._campaign: SiteCampaign | None = None
-        self._candidates: dict[int, None] = {}  # Blocks that may have become ready, oldest first.
+        # Blocks that may have become ready, oldest first.
+        self._candidates = dict.fromkeys(context.campaign.ledger.list_unaccepted_blocks(context.site))
         self._running: set[tuple[str, int, int]] = set()  # Campaign, block and epoch.
         self._failures: dict[int, _Failure] = {}
-        # By campaign: the schema of its first reused leaf, which it inherits (R17.5).
-        self.reused_schemas: dict[str, CatalogSchema] = {}
+        self.reused_schema: CatalogSchema | None = None  # Of the first reused leaf. It is inherited (R17.5).
         self._changed: EventSource[()] = EventSource()
         context.problem_sources += [
             self._find_problems,
@@ -75,32 +82,17 @@ class Reuser:
         context.observe_entries(self._observe_entry)
         context.run_on_events(self._start_matches, self._changed, context.watch_entries(PlanHeld, SitePause))
 
-    async def read_source_blocks(self, _caller: Identity, query: SourceQuery) -> dict[int, SourceBlock]:
-        source = self._context.get_campaign(query.campaign)
-        return {
-            record.block: SourceBlock(
-                record.seal,
-                record.holders,
-                is_owned=record.owner == source.site,
-                is_held=source.holds_accepted_block(
-                    record, with_inputs=bool(source.graph.readers[record.block])
-                ),
-            )
-            for record in map(source.ledger.records.get, query.blocks)
-            if record and record.seal
-        }
-
     def may_inherit_schema(self, campaign: SiteCampaign, failed_blocks: set[int]) -> bool:
         """A shard that reads one of `failed_blocks` may not be matched until an operator acts."""
         if campaign.ledger.spec.reuse is None or campaign.ledger.catalog_schema:
             return False
-        return campaign.name in self.reused_schemas or any(
+        return self.reused_schema is not None or any(
             campaign.awaits_reuse(shard) and failed_blocks.isdisjoint(campaign.graph.inputs[shard])
             for shard in filter(campaign.graph.is_shard, campaign.ledger.unaccepted_blocks[campaign.site])
         )
 
     def _observe_entry(self, entry: Entry) -> None:
-        if (campaign := self._campaign) is None or campaign.ledger.spec.reuse is None:
+        if (campaign := self._context.campaign).ledger.spec.reuse is None:
             return
         graph = campaign.graph
         match entry:
@@ -125,12 +117,8 @@ class Reuser:
         self._changed.emit()
 
     async def _start_matches(self) -> float | None:
-        machine = self._context.machine
-        if (campaign := machine.latest_campaign) is not self._campaign:
-            blocks = campaign.ledger.list_unaccepted_blocks(machine.site) if campaign else []
-            self._campaign, self._candidates, self._failures = campaign, dict.fromkeys(blocks), {}
-            self._loading_deadline, self._has_started_matches = None, False
-        if campaign is None or campaign.ledger.spec.reuse is None or not campaign.state.has_plan:
+        machine, campaign = self._context.machine, self._context.campaign
+        if campaign.ledger.spec.reuse is None or not campaign.state.has_plan:
             return None
         if campaign.ledger.is_complete or campaign.ledger.is_abandoned:
             return None
@@ -152,9 +140,6 @@ class Reuser:
                 self._has_started_matches = True
         return RETRY_INTERVAL_S if self._failures else None
 
-    def _record_departure(self, worker_count: int) -> None:
-        self._departure_times[worker_count] = get_time()
-
     def _has_loaded_workers(self, campaign: SiteCampaign) -> bool:
         table, version = self._dispatcher.leases.evidence, campaign.ledger.pipeline.version
         if not (self._dispatcher.knows_all_leases and table.has_loaded_workers(campaign.name, version)):
@@ -162,7 +147,7 @@ class Reuser:
             return False
         self._loading_deadline = self._loading_deadline or get_time() + MAX_LOADING_S
         # While upgraded workers restart, only the outdated ones report.
-        departed_at = self._departure_times.get(table.worker_count, -math.inf)
+        departed_at = self._dispatcher.site.get_departure_time()
         is_restarting = not self._has_started_matches and get_time() < departed_at + MAX_LOADING_S
         is_incomplete = is_restarting or table.has_loading_workers(campaign.name, version)
         return get_time() >= self._loading_deadline or not is_incomplete
@@ -231,7 +216,7 @@ class Reuser:
         candidates = await self._context.stores.list_source_uses(request, shard)
         uses = [use for use, _ in candidates]
         query = ReuseQuery(pipeline, ledger.spec.reuse, campaign.get_stage_name(request.block), uses)
-        verdicts = await self.verifier.find_obstacles(query, digest)
+        verdicts = await self._verifier.find_obstacles(query, self._dispatcher, digest)
         if digest != ledger.pipeline_digest:
             raise RpcError(ErrorCode.REVOKED, "the pipeline was updated during the match")
         confirmed, obstacles = [], []
@@ -274,13 +259,13 @@ class Reuser:
         schema = self._context.machine.ledger.campaigns[completion.reused.manifest.campaign].catalog_schema
         if schema is None or not completion.catalog_schema_ids:
             return replace(completion, catalog_schema_ids=())
-        self.reused_schemas.setdefault(campaign.name, schema)
+        self.reused_schema = self.reused_schema or schema
         if (final := campaign.ledger.catalog_schema) and final.digest == schema.digest:
             return replace(completion, catalog_schema_ids=(final.schema_id,))
         return replace(completion, catalog_schema_ids=(schema.schema_id,), candidate_schema=schema)
 
     def _describe_obstacles(self) -> Iterator[Problem]:
-        if (campaign := self._context.machine.latest_campaign) and not campaign.ledger.is_closed:
+        if not (campaign := self._context.campaign).ledger.is_closed:
             for stage, obstacle in campaign.state.reuse_obstacles.items():
                 yield Problem(
                     ProblemKind.REUSE,
@@ -297,6 +282,22 @@ class Reuser:
                     f"{self._context.site} cannot find reusable results for block {block}: {failure.cause}",
                     "repair the worker that this names, or else start, replace or free space on its stores",
                 )
+
+
+async def read_source_blocks(
+    context: LeaderContext, _caller: Identity, query: SourceQuery
+) -> dict[int, SourceBlock]:
+    source = context.get_campaign(query.campaign)
+    return {
+        record.block: SourceBlock(
+            record.seal,
+            record.holders,
+            is_owned=record.owner == source.site,
+            is_held=source.holds_accepted_block(record, with_inputs=bool(source.graph.readers[record.block])),
+        )
+        for record in map(source.ledger.records.get, query.blocks)
+        if record and record.seal
+    }
 
 
 def _iterate_readers(graph: BlockGraph, blocks: Iterable[int]) -> Iterator[int]:

@@ -6,7 +6,7 @@ from skyledger.protocol.ledger import FixCatalogSchema, Reassign
 from skyledger.protocol.records import CatalogSchema, MoveReason
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, BlockSealed
-from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext
+from skyledger.registry.leader.context import RETRY_INTERVAL_S, CampaignContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.reporting import Reporter
 from skyledger.registry.leader.reusing import Reuser
@@ -19,12 +19,14 @@ INHERITANCE_TIMEOUT_S = 600.0
 
 
 class SchemaProposer:
-    def __init__(self, context: LeaderContext, link: LedgerLink, reuser: Reuser, reporter: Reporter) -> None:
+    def __init__(
+        self, context: CampaignContext, link: LedgerLink, reuser: Reuser, reporter: Reporter
+    ) -> None:
         self._context = context
         self._link = link
         self._reuser = reuser
         self._reporter = reporter
-        self._deadlines: dict[str, float] = {}  # By campaign.
+        self._deadline: float | None = None
 
     def start(self) -> None:
         # The proposal overlaps a block's handoff, so that its checkpoint does not wait for the schema.
@@ -32,15 +34,15 @@ class SchemaProposer:
         self._context.run_on_events(self._review_schemas, block_changed, self._link.changed)
 
     async def _review_schemas(self) -> float | None:
-        campaign = self._context.machine.latest_campaign
-        if campaign is None or not self._link.is_fresh:
+        campaign = self._context.campaign
+        if not self._link.is_fresh:
             return None
         if blocks := campaign.list_stale_schema_blocks():
             logger.warning("blocks %s have a superseded catalog schema and will be redone", blocks)
             moves = [campaign.describe_move(block, campaign.site) for block in blocks]
             await self._link.propose_command(Reassign(campaign.name, MoveReason.SCHEMA, campaign.site, moves))
         elif campaign.ledger.catalog_schema is None and (
-            schema := self._reuser.reused_schemas.get(campaign.name) or campaign.find_sealed_schema()
+            schema := self._reuser.reused_schema or campaign.find_sealed_schema()
         ):
             campaign.awaits_inheritance = self._awaits_inheritance(campaign, schema)
             if campaign.awaits_inheritance:
@@ -58,11 +60,11 @@ class SchemaProposer:
             return False
         sources = map(self._context.machine.ledger.campaigns.__getitem__, ledger.spec.list_sources())
         digests = {source.catalog_schema.digest for source in sources if source.catalog_schema}
-        deadline = self._deadlines.setdefault(campaign.name, get_time() + INHERITANCE_TIMEOUT_S)
-        if not digests or schema.digest in digests or get_time() >= deadline:
+        self._deadline = self._deadline or get_time() + INHERITANCE_TIMEOUT_S
+        if not digests or schema.digest in digests or get_time() >= self._deadline:
             return False
         return any(
             aged.report.may_inherit_schema or aged.report.ledger_sequence < ledger.ownership_sequence
-            for site, aged in self._reporter.collect_reports().items()
+            for site, aged in self._reporter.collect_reports(campaign.name).items()
             if ledger.unaccepted_blocks[site]
         )

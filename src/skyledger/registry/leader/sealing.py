@@ -33,12 +33,12 @@ class Sealer:
 
     def start(self) -> None:
         self._context.observe_entries(self._observe_entry)
-        if campaign := self._context.machine.latest_campaign:
+        for campaign in self._context.machine.current_campaigns:
             for block in campaign.progress:
                 self._start_if_ready(campaign, block, None)
 
-    def get_oldest_block(self) -> PendingBlock | None:
-        return next(iter(self._pending.values()), None)
+    def get_oldest_block(self, campaign: str) -> PendingBlock | None:
+        return next((item for key, item in self._pending.items() if key[0] == campaign), None)
 
     def _observe_entry(self, entry: Entry) -> None:
         if isinstance(entry, Completion) and self._context.is_current:

@@ -3,17 +3,13 @@
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.registry.invariants import InvariantChecker
 from skyledger.registry.leader import relocation
-from skyledger.registry.leader.adopting import Adopter
 from skyledger.registry.leader.auditing import Auditor
-from skyledger.registry.leader.checkpointing import Checkpointer
+from skyledger.registry.leader.campaign_services import CampaignSupervisor
+from skyledger.registry.leader.checkpointing import start_holdings_log
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.control import Controller
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.document_keeping import DocumentKeeper
-from skyledger.registry.leader.documents import DocumentFetcher
-from skyledger.registry.leader.excluding import JobExcluder
-from skyledger.registry.leader.explaining import JobExplainer
-from skyledger.registry.leader.external_inputs import ExternalInputMonitor
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.node_health import NodeHealthMonitor
 from skyledger.registry.leader.outcomes import OutcomeRecorder
@@ -22,15 +18,12 @@ from skyledger.registry.leader.pause_log import start_pause_log
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.publishing import Publisher
 from skyledger.registry.leader.queries import QueryHandler
-from skyledger.registry.leader.reassignment import Reassigner
 from skyledger.registry.leader.receiving import Receiver
+from skyledger.registry.leader.record_checks import RecordVerifier
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.replication import BlockReplicator
 from skyledger.registry.leader.reporting import Reporter
-from skyledger.registry.leader.reusing import Reuser
-from skyledger.registry.leader.schemas import SchemaProposer
 from skyledger.registry.leader.sealing import Sealer
-from skyledger.registry.leader.software_conflicts import SoftwareMonitor
 from skyledger.registry.leader.store_routes import StoreRouteMonitor
 from skyledger.registry.leader.stores import StoreMonitor
 from skyledger.registry.leader.tracing import RowRouter
@@ -53,11 +46,8 @@ class LeaderServices:
         )
         self.receiver = Receiver(context, repairer, replicator, self.dispatcher.get_input_priority)
         sealer = Sealer(context, link)
-        adopter = Adopter(context, link, self.dispatcher)
-        self.reuser = Reuser(context, self.dispatcher, adopter)
-        checkpointer = Checkpointer(context, link, peers, self.dispatcher)
+        self.verifier = RecordVerifier(context, self.dispatcher)
         node_health = NodeHealthMonitor(context, self.monitor, self.dispatcher)
-        software = SoftwareMonitor(context, peers)
         self.reporter = Reporter(
             context,
             link,
@@ -65,27 +55,31 @@ class LeaderServices:
             self.monitor,
             store_routes,
             auditor,
+            self.dispatcher,
+            self.receiver,
+            node_health,
+        )
+        self.campaigns = CampaignSupervisor(
+            context,
+            link,
+            peers,
             replicator,
+            repairer,
             self.dispatcher,
             self.receiver,
             sealer,
-            checkpointer,
-            node_health,
-            self.reuser,
-            software,
+            self.verifier,
+            self.reporter,
         )
-        external_inputs = ExternalInputMonitor(context, peers)
-        self.queries = QueryHandler(context, link, peers, self.reporter, external_inputs)
+        self.queries = QueryHandler(context, link, peers, self.reporter, self.campaigns)
         keeper = DocumentKeeper(context, replicator, self.monitor)
         self.publisher = Publisher(context, link, peers, replicator, self.queries, keeper)
         self.controller = Controller(context, link, peers, self.receiver)
         self.row_router = RowRouter(context, peers)
-        explainer = JobExplainer(self.dispatcher, self.reporter, self.receiver, checkpointer)
-        self.triage = TriageHandler(context, peers, explainer)
+        self.triage = TriageHandler(context, peers, self.campaigns)
 
         context.observe_entries(InvariantChecker(context.machine).check_entry)
         self.dispatcher.block_unreadable.add_callback(repairer.request_repair)
-        checkpointer.block_unreadable.add_callback(repairer.request_repair)
         repairer.readability_changed.add_callback(self.dispatcher.set_readability)
         repairer.probe_inputs_lost.add_callback(self.dispatcher.record_lost_probe_input)
 
@@ -100,19 +94,12 @@ class LeaderServices:
         repairer.start()
         auditor.start()
         sealer.start()
-        self.reuser.start()
-        adopter.start()
-        checkpointer.start()
+        start_holdings_log(context, link)
+        self.campaigns.start()
         self.receiver.start(peers.reports_received)
         self.queries.start()
-        external_inputs.start()
-        software.start()
-        DocumentFetcher(context, replicator).start()
         keeper.start()
         node_health.start()
         self.monitor.traffic.start()
-        SchemaProposer(context, link, self.reuser, self.reporter).start()
-        JobExcluder(context, self.dispatcher, self.reporter).start()
-        Reassigner(context, link, peers, self.dispatcher, self.reporter).start()
         relocation.start_relocation(context)
         start_pause_log(context, link)

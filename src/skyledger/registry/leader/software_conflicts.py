@@ -19,7 +19,7 @@ from skyledger.protocol.software import (
 )
 from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.leader.context import LeaderContext
+from skyledger.registry.leader.context import CampaignContext
 from skyledger.registry.leader.peers import Peers
 
 INTERVAL_S = 1.0
@@ -38,7 +38,7 @@ _PROBLEMS = {
 
 
 class SoftwareMonitor:
-    def __init__(self, context: LeaderContext, peers: Peers) -> None:
+    def __init__(self, context: CampaignContext, peers: Peers) -> None:
         self._context = context
         self._peers = peers
         self._stores = LeaderClient(context.network, context.cluster.list_nodes(context.site, Role.STORE))
@@ -59,13 +59,10 @@ class SoftwareMonitor:
         return tuple(uses[:MAX_SHARED_USES])
 
     def _get_open_campaign(self) -> SiteCampaign | None:
-        campaign = self._context.machine.latest_campaign
-        return None if campaign is None or campaign.ledger.is_closed else campaign
+        return None if self._context.campaign.ledger.is_closed else self._context.campaign
 
     def _get_reply(self) -> ComparisonReply:
-        campaign = self._get_open_campaign()
-        is_current = campaign and self._query and self._query.campaign == campaign.name
-        return self._reply if is_current else ComparisonReply([], [])
+        return self._reply if self._get_open_campaign() else ComparisonReply([], [])
 
     def _find_problems(self) -> Iterator[Problem]:
         for finding in self._get_reply().findings:
@@ -79,7 +76,7 @@ class SoftwareMonitor:
         if not campaign.state.software.uses:
             return INTERVAL_S
         ledger, uses = campaign.ledger, campaign.list_software_uses()
-        for site, aged in sorted(self._peers.get_reports().items()):
+        for site, aged in sorted(self._peers.get_reports(campaign.name).items()):
             # A silent site's records may be unreadable, and its results may be revoked.
             if aged.report.campaign == campaign.name and self._peers.is_live(site):
                 uses += aged.report.own_file_uses

@@ -75,8 +75,7 @@ class StoreRouteMonitor:
 
     async def _probe_next_store(self) -> float:
         """Ask the store that last had a route. The site lacks one only if all its stores do."""
-        campaign = self._context.machine.latest_campaign
-        is_running = campaign is not None and not (campaign.ledger.is_complete or campaign.ledger.is_closed)
+        is_running = not all(item.is_complete for item in self._context.machine.ledger.list_open_campaigns())
         if is_running or self._lacks_route:
             first, *others = self._sources
             results = [await self._probe_from_store(first)]

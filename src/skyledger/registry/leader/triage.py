@@ -14,8 +14,8 @@ from skyledger.protocol.jobs import FailureGroup, FailureReport, JobGroup, JobQu
 from skyledger.protocol.operator import CampaignQuery
 from skyledger.registry import failure_queries
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.leader.campaign_services import CampaignSupervisor
 from skyledger.registry.leader.context import LeaderContext, attempt_step
-from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.validation import decode_job_query
 
@@ -24,15 +24,14 @@ BLOCKS_PER_ITERATION = 32  # The number of blocks processed before yielding to t
 
 
 class TriageHandler:
-    def __init__(self, context: LeaderContext, peers: Peers, explainer: JobExplainer) -> None:
+    def __init__(self, context: LeaderContext, peers: Peers, campaigns: CampaignSupervisor) -> None:
         self._context = context
         self._peers = peers
-        self._explainer = explainer
+        self._campaigns = campaigns
 
     async def list_failures(self, _caller: Identity, query: CampaignQuery) -> list[FailureGroup]:
         campaign = await self._context.read_campaign(query.campaign)
-        scheduler = self._explainer.dispatcher.scheduler
-        if scheduler is None or scheduler.campaign is not campaign:
+        if (scheduler := self._campaigns.dispatcher.get_scheduler(campaign.name)) is None:
             return failure_queries.list_failure_groups(campaign, {})
         groups = failure_queries.list_failure_groups(campaign, scheduler.attributor.classify_all_jobs())
         return groups + scheduler.attributor.list_returned_groups()
@@ -68,7 +67,7 @@ class TriageHandler:
                 return groups
         groups = []
         for count, (block, selected) in enumerate(jobs.items(), 1):
-            groups += self._explainer.explain_jobs(campaign, block, selected)
+            groups += self._campaigns.build_explainer(campaign).explain_jobs(campaign, block, selected)
             if count % BLOCKS_PER_ITERATION == 0:
                 await asyncio.sleep(0)
         return groups

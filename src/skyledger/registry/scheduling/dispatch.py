@@ -4,23 +4,24 @@ A poll stays open until there is something to tell its worker. No step depends o
 an event touches only the workers that it names, and a tick reviews a fixed number of them in turn (R15).
 """
 
-import heapq
 import math
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.frontend import PollBatch, RelayedPoll, RelayedReply, WorkerStatus
 from skyledger.protocol.ledger import LedgerDelta
 from skyledger.protocol.resources import Resources
-from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, Failure, Lease, PollReply, PollRequest
+from skyledger.protocol.work import MIN_WORKER_TIMEOUT_S, Completion, Failure, Lease, PollReply, PollRequest
 from skyledger.registry.entries import Entry, PlanHeld
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
-from skyledger.registry.scheduling.queue import DemandFilter, accept_any_demand
-from skyledger.registry.scheduling.scheduler import Scheduler
+from skyledger.registry.scheduling.offers import CampaignDispatch
 from skyledger.registry.scheduling.sessions import Session, SessionTable
+from skyledger.registry.scheduling.shares import SlotShares, limit_quota
 from skyledger.registry.scheduling.silence import SILENCE_GRACE_PERIOD_S, SilentSlots
 from skyledger.registry.validation import validate_poll
 
@@ -42,31 +43,23 @@ class DispatchMachine:
         self._registry = registry
         self._lease_ids = lease_ids
         self.sessions = SessionTable(registry.workers, now)
-        self.leases = LeaseTable()
+        self.workers = LeaseTable()  # Their connections. Each campaign has its own table, with the leases.
+        self.campaigns: dict[str, CampaignDispatch] = {}  # The running ones, oldest first.
         self.silent_slots = SilentSlots()
-        self.scheduler: Scheduler | None = None
+        self._shares = SlotShares()
         self._instructions = Instructions()
-        # The workers whose open polls found nothing to lease: for each size, a heap by `offer_rank`.
-        self._idle_workers: dict[Resources, list[tuple[tuple[float, int, int], WorkerState]]] = {}
         self._unreviewed_workers: list[WorkerState] = []
         self._occupied_front_ends: set[str] = set()  # Had workers when the review round started.
         self._due_workers: deque[WorkerState] = deque()  # `offer_work` continues with their reviews.
-        self._pipeline_version: str | None = None
-        self._draining_scheduler: Scheduler | None = None  # It withholds the surplus blocks of a drain.
 
     @property
     def knows_all_leases(self) -> bool:
         return not self.sessions.awaited_front_ends
 
     @property
-    def is_paused(self) -> bool:
-        return self._registry.is_paused or bool(self.scheduler and self.scheduler.campaign.ledger.is_paused)
-
-    @property
     def has_offers(self) -> bool:
         """Whether `offer_work` has something to do."""
-        is_rebuilding = self.scheduler is not None and self.scheduler.queue.is_rebuilding
-        return is_rebuilding or bool(self._due_workers or self._find_idle_size())
+        return bool(self._due_workers or self._find_rebuilding_campaign() or self._find_idle_size())
 
     def list_departed_front_ends(self) -> list[str]:
         """A silent front end stays registered while its workers keep their leases."""
@@ -86,16 +79,26 @@ class DispatchMachine:
         return session
 
     def handle_entry(self, entry: Entry, now: float) -> None:
+        if isinstance(entry, Completion):
+            if campaign := self.campaigns.get(entry.campaign):
+                campaign.scheduler.observe_entry(entry, now)
+            return
         if isinstance(entry, PlanHeld | LedgerDelta):
-            self.follow_campaign()
-        if self.scheduler:
-            self.scheduler.observe_entry(entry, now)
+            self.follow_campaigns()
+        for campaign in self.campaigns.values():
+            campaign.scheduler.observe_entry(entry, now)
 
     def handle_tick(self, now: float, *, can_checkpoint: bool, free_bytes: float = math.inf) -> None:
-        grace_s = self.scheduler.compute_failover_grace_period() if self.scheduler else 0.0
+        schedulers = [campaign.scheduler for campaign in self.campaigns.values()]
+        grace_s = max((item.compute_failover_grace_period() for item in schedulers), default=0.0)
         self.sessions.expire_sessions(now, grace_s and grace_s + SILENCE_GRACE_PERIOD_S)
-        if self.scheduler:
-            self.scheduler.queue.space.handle_tick(now, free_bytes, can_checkpoint=can_checkpoint)
+        reserves = [item.queue.space.estimate_reserved_bytes() for item in schedulers]
+        for scheduler, own_reserve in zip(schedulers, reserves, strict=True):
+            own_bytes = max(0.0, free_bytes - (sum(reserves) - own_reserve))
+            scheduler.queue.space.handle_tick(now, own_bytes, can_checkpoint=can_checkpoint)
+        if len(self.campaigns) > 1:
+            active = list(filter(self._allows_leases, self.campaigns.values()))
+            self._shares.update_targets(self.campaigns.values(), active, now)
         if self._due_workers or not self.knows_all_leases:
             return
         if not self._unreviewed_workers:
@@ -104,11 +107,12 @@ class DispatchMachine:
         del self._unreviewed_workers[-REVIEWS_PER_TICK:]
         # Late workers come last, so that `offer_work` gives their jobs to the best of all idle workers.
         workers.sort(key=lambda worker: (worker.late_since is not None, worker.offer_rank))
-        if self.scheduler:
-            self.scheduler.handle_tick(now, can_checkpoint=can_checkpoint)
-            self.scheduler.attributor.handle_tick(now)
+        for scheduler in schedulers:
+            scheduler.handle_tick(now, can_checkpoint=can_checkpoint)
+            scheduler.attributor.handle_tick(now)
+            states = filter(None, (scheduler.leases.workers.get(worker.name) for worker in workers))
             # A job is not late while the news of its end may wait at a front end.
-            self.scheduler.detect_stragglers(workers, now - self.sessions.max_queue_delay_s)
+            scheduler.detect_stragglers(states, now - self.sessions.max_queue_delay_s)
         self._due_workers.extend(workers)
         self._review_due_workers(now)
 
@@ -116,35 +120,60 @@ class DispatchMachine:
         if self._due_workers:
             self._review_due_workers(now)
             return
-        if self.scheduler and self.scheduler.queue.is_rebuilding:
-            self.scheduler.queue.advance_rebuild()
+        if rebuilding := self._find_rebuilding_campaign():
+            rebuilding.scheduler.queue.advance_rebuild()
             return
         offer_count = 0
-        while offer_count < OFFERS_PER_STEP and (size := self._find_idle_size()):
-            workers = self._idle_workers.pop(size)
-            _, worker = heapq.heappop(workers)
-            worker.is_idle = False
-            if workers:
-                self._idle_workers[size] = workers  # Last, so that the sizes take turns.
-            offer_count += max(1, len(self._answer_poll(worker, now)))
+        while offer_count < OFFERS_PER_STEP and (found := self._find_idle_size()):
+            campaign, size = found
+            worker = self.workers.workers.get(campaign.pop_idle_worker(size).name)
+            reply = worker and self._answer_poll(worker, now)
+            offer_count += max(1, len(reply.leases) if reply else 0)
 
-    def withhold_blocks(self, blocks: frozenset[int]) -> None:
+    def withhold_blocks(self, name: str, blocks: frozenset[int]) -> None:
         """`blocks` must follow from the site's current copy of the ledger."""
-        is_drained = self._registry.site in self._registry.ledger.site_modes.drained
-        self._draining_scheduler = self.scheduler if is_drained else None
-        if self.scheduler:
-            self.scheduler.queue.withhold_blocks(blocks)
+        if campaign := self.campaigns.get(name):
+            campaign.withholds_surplus = self._registry.site in self._registry.ledger.site_modes.drained
+            campaign.scheduler.queue.withhold_blocks(blocks)
 
     def answer_worker(self, name: str, now: float) -> None:
-        self._answer_poll(self.leases.workers[name], now)
+        self._answer_poll(self.workers.workers[name], now)
 
     def release_worker(self, worker: WorkerState, now: float) -> None:
         """Lease a silent worker's jobs to others, unless it has polled meanwhile."""
         if self._is_known(worker) and worker.late_since is not None:
-            if self.scheduler:
-                self.scheduler.remove_worker(worker, now)
-            self.leases.remove_worker(worker)
+            for campaign, state in self._list_states(worker):
+                campaign.scheduler.remove_worker(state, now)
+                campaign.leases.remove_worker(state)
+            self.workers.remove_worker(worker)
             self._send_reply(worker.session, worker.name, worker.sequence, "the worker has timed out")
+
+    def follow_campaigns(self) -> None:
+        previous, self.campaigns = self.campaigns, {}
+        for item in self._registry.current_campaigns:
+            if item.state.has_plan and not (item.ledger.is_complete or item.ledger.is_abandoned):
+                self.campaigns[item.name] = previous.get(item.name) or CampaignDispatch(item, self._lease_ids)
+        has_news = previous.keys() != self.campaigns.keys()
+        for campaign in self.campaigns.values():
+            has_news |= campaign.announced_version != campaign.ledger.pipeline.version
+            campaign.announced_version = campaign.ledger.pipeline.version
+            if len(self.campaigns) == 1:
+                campaign.leases.slot_limit = None
+        if has_news:  # A review announces it.
+            self._due_workers = deque(reversed(self.workers.workers.values()))
+
+    def _list_states(self, worker: WorkerState) -> list[tuple[CampaignDispatch, WorkerState]]:
+        """Return each campaign's record of `worker`. A new campaign gets it here, at the next review."""
+        states = []
+        for campaign in self.campaigns.values():
+            if (state := campaign.leases.workers.get(worker.name)) is None:
+                assert worker.last_poll is not None
+                state = campaign.leases.update_worker(campaign.select_part(worker.last_poll), math.inf)
+                state.deadline, state.join_index = worker.deadline, worker.join_index
+                if worker.late_since is not None:
+                    campaign.leases.mark_late(state, worker.late_since)
+            states.append((campaign, state))
+        return states
 
     def _review_due_workers(self, now: float) -> None:
         workers = [self._due_workers.popleft() for _ in range(min(OFFERS_PER_STEP, len(self._due_workers)))]
@@ -154,26 +183,23 @@ class DispatchMachine:
             self._review_worker(worker, now)
 
     def _start_review_round(self) -> None:
-        self._unreviewed_workers = list(self.leases.workers.values())
+        self._unreviewed_workers = list(self.workers.workers.values())
         sessions = {worker.session for worker in self._unreviewed_workers}
         self._occupied_front_ends = {session.front_end for session in sessions if session}
-        for size, heap in list(self._idle_workers.items()):
-            if len(heap) > 2 * len(self.leases.workers):  # Old workers rank last, and leave without an offer.
-                heap[:] = sorted(item for item in heap if self._is_known(item[1]))
-                if not heap:
-                    del self._idle_workers[size]
+        for campaign in self.campaigns.values():
+            campaign.drop_departed_workers()
 
     def _record_poll(self, session: Session, poll: RelayedPoll, now: float) -> WorkerState | None:
-        request, scheduler = poll.request, self._get_scheduler(poll.request)
-        previous = self.leases.workers.get(request.worker)
-        if refusal := self._find_refusal(request, previous, scheduler):
+        request, sent_at = poll.request, now - poll.age_s
+        previous = self.workers.workers.get(request.worker)
+        if refusal := self._find_refusal(request, previous):
             self._send_reply(session, request.worker, request.sequence, refusal)
             if previous is None or request.sequence < previous.sequence:
                 return None
             # The front end's timeout notice would carry the same invalid poll.
             self._record_silence(previous, now)
             return previous
-        if previous is None and request.leases:
+        if previous is None and any(part.leases for part in (request, *request.others)):
             self.sessions.lease_recovered_at = now
         if previous and previous.session is not session and request.sequence > previous.sequence:
             self._send_reply(previous.session, previous.name, previous.sequence, "the worker has moved")
@@ -181,50 +207,59 @@ class DispatchMachine:
         if not is_silent and (previous is None or previous.late_since is not None):
             self.silent_slots.record_arrival(request.slot_count)
         is_new = previous is None or request.sequence > previous.sequence
-        if previous and is_silent and not is_new:
-            worker = previous  # Its grace period continues.
-        else:
-            worker = self.leases.update_worker(request, now - poll.age_s)
+        continues_grace_period = previous is not None and is_silent and not is_new
+        worker = (
+            previous if previous and continues_grace_period else self.workers.update_worker(request, sent_at)
+        )
         if worker.session is not session and poll.status is not WorkerStatus.ANSWERED:
             worker.answered_sequence, is_new = -1, True  # Any reply of an earlier session is lost.
         # Otherwise a reply is on its way, whose leases the poll cannot list. The worker will poll again.
         is_current = request.first_sequence > worker.answered_sequence
-        worker.session = session
+        worker.session, worker.last_poll = session, request
         worker.open_poll = request if is_current and poll.status is WorkerStatus.WAITING else None
-        if scheduler:
-            self._record_events(scheduler, worker, request)
-            if is_new and is_current:
-                scheduler.update_leases(worker, request.leases, now - poll.age_s)
+        for campaign, state in self._list_states(worker):
+            part = campaign.select_part(request)
+            if not continues_grace_period:
+                campaign.leases.update_worker(part, sent_at)
+            if part.campaign == campaign.name:
+                self._record_events(campaign, state, part)
+                if is_new and is_current:
+                    campaign.scheduler.update_leases(state, part.leases, sent_at)
+                    if len(self.campaigns) > 1:
+                        limit_quota(campaign, state, part.slot_quota)
         if is_silent:
             self._record_silence(worker, now)
         if poll.status is WorkerStatus.LOST and worker.release_at is None:
             worker.release_at = now + (0.0 if request.is_final else max(MIN_WORKER_TIMEOUT_S, request.hold_s))
         return worker
 
-    def _record_events(self, scheduler: Scheduler, worker: WorkerState, request: PollRequest) -> None:
+    def _record_events(self, campaign: CampaignDispatch, worker: WorkerState, request: PollRequest) -> None:
         if request.has_events or request.excluded_probe_ids:
+            scheduler = campaign.scheduler
             self._instructions.unreadable_blocks += [
-                (scheduler.campaign.name, block) for block in request.unreadable_blocks
+                (campaign.name, block) for block in request.unreadable_blocks
             ]
             scheduler.record_samples(worker, request.samples)
             scheduler.record_memory_requests(request.memory_requests)
             scheduler.attributor.record_excluded_probes(worker, request.excluded_probe_ids)
             scheduler.attributor.record_unreadable_inputs(worker, request.unreadable_blocks)
 
-    def _find_refusal(
-        self, request: PollRequest, worker: WorkerState | None, scheduler: Scheduler | None
-    ) -> str | None:
+    def _find_refusal(self, request: PollRequest, worker: WorkerState | None) -> str | None:
         if worker and request.sequence < worker.sequence:
             return f"poll {request.sequence} is outdated"
         try:
-            validate_poll(request, scheduler.campaign.graph if scheduler else None)
+            for part in (request, *request.others):
+                campaign = self.campaigns.get(part.campaign or "")
+                validate_poll(part, campaign.ledger.graph if campaign else None)
         except RpcError as error:
             return str(error)
         return None
 
     def _record_silence(self, worker: WorkerState, now: float) -> None:
         if worker.late_since is None:
-            self.leases.mark_late(worker, now)
+            for campaign, state in self._list_states(worker):
+                campaign.leases.mark_late(state, now)
+            self.workers.mark_late(worker, now)
             self.silent_slots.record_timeout(worker.slot_count, now)
 
     def _review_worker(self, worker: WorkerState, now: float) -> None:
@@ -232,59 +267,100 @@ class DispatchMachine:
         if (late_since := worker.late_since) is None:
             self._answer_poll(worker, now)
             return
-        scheduler, release_at = self.scheduler, worker.release_at
+        states, release_at = self._list_states(worker), worker.release_at
         if release_at is None:
             release_at = late_since
-            if scheduler and not self.leases.has_restarted(worker):
-                release_at += scheduler.compute_grace_period(worker)
+            if states and not self.workers.has_restarted(worker):
+                release_at += max(item.scheduler.compute_grace_period(state) for item, state in states)
         if now < release_at or not self.knows_all_leases:
             return
         worker.release_at = math.inf
-        if scheduler and (failures := scheduler.losses.record_loss(worker, now)):
+        if failures := [
+            failure for item, state in states for failure in item.scheduler.losses.record_loss(state, now)
+        ]:
             self._instructions.losses.append((worker, failures))
         else:
             self.release_worker(worker, now)
 
-    def _answer_poll(self, worker: WorkerState, now: float) -> list[Lease]:
-        """Reply if there is something to tell. Return the new leases."""
-        if (request := worker.open_poll) is None or (
-            reply := self._build_reply(worker, request, now)
-        ) is None:
-            return []
-        worker.open_poll, worker.answered_sequence = None, request.sequence
-        self._send_reply(worker.session, worker.name, request.sequence, reply)
-        return reply.leases
+    def _answer_poll(self, worker: WorkerState, now: float) -> PollReply | None:
+        """Reply if there is something to tell."""
+        states = self._list_states(worker)
+        if (request := worker.open_poll) is None:
+            return None
+        if reply := self._build_reply(worker, request, states, now):
+            worker.open_poll, worker.answered_sequence = None, request.sequence
+            self._send_reply(worker.session, worker.name, request.sequence, reply)
+        return reply
 
-    def _build_reply(self, worker: WorkerState, request: PollRequest, now: float) -> PollReply | None:
-        record_check = self.leases.evidence.get_unsent_record_check(request)
-        if (scheduler := self.scheduler) is None:
-            has_news = request.announced or record_check
-            return PollReply(request.sequence, None, [], [], record_check=record_check) if has_news else None
-        ledger, leases = scheduler.campaign.ledger, []
-        pipeline = None if request.announced == ledger.pipeline_digest else ledger.pipeline
-        if request.campaign != ledger.name:
-            reply = PollReply(request.sequence, ledger.spec.plan, [], [], pipeline, record_check=record_check)
-            return reply if pipeline or record_check else None
-        if self._allows_leases() and not request.backlog:
-            leases = scheduler.grant_leases(worker, now)
-        cancelled_ids = scheduler.cancel_leases(worker, now)
-        recalled_ids = scheduler.list_recalled_leases(worker, now)
-        check = self.leases.evidence.get_unsent_check(request)
-        if leases or cancelled_ids or pipeline or recalled_ids or check or record_check:
-            return PollReply(
+    def _build_reply(
+        self,
+        worker: WorkerState,
+        request: PollRequest,
+        states: list[tuple[CampaignDispatch, WorkerState]],
+        now: float,
+    ) -> PollReply | None:
+        record_check = self.workers.evidence.get_unsent_record_check(request)
+        parts, outdated, active = [], None, []
+        for campaign, _ in states:
+            parts.append(part := campaign.select_part(request))
+            record_check = record_check or campaign.leases.evidence.get_unsent_record_check(request)
+            if part.announced != campaign.ledger.pipeline_digest:
+                if outdated:  # A reply has one pipeline, which may be large.
+                    continue
+                outdated = campaign
+            if part.campaign == campaign.name and not part.backlog and self._allows_leases(campaign):
+                active.append(campaign)
+        leases = self._grant_leases(states, active, now)
+        has_news = bool(outdated or record_check) or any(
+            part.announced and part.subject not in self.campaigns for part in (request, *request.others)
+        )
+        replies: list[PollReply] = []
+        for (campaign, state), part in zip(states, parts, strict=True):
+            is_loaded, scheduler = part.campaign == campaign.name, campaign.scheduler
+            reply = PollReply(
                 request.sequence,
-                ledger.spec.plan,
-                leases,
-                cancelled_ids,
-                pipeline,
-                recalled_ids,
-                file_check=check,
-                record_check=record_check,
+                campaign.ledger.spec.plan,
+                leases.get(campaign.name, []),
+                scheduler.cancel_leases(state, now) if is_loaded and state.leases else [],
+                campaign.ledger.pipeline if campaign is outdated else None,
+                scheduler.list_recalled_leases(state, now) if is_loaded and state.leases else (),
+                campaign.leases.evidence.get_unsent_check(part),
+                slot_quota=state.slot_quota,
             )
-        if not worker.is_idle and not self._can_lease(worker.resources.can_hold):
-            worker.is_idle = True
-            heapq.heappush(self._idle_workers.setdefault(worker.resources, []), (worker.offer_rank, worker))
+            has_news = has_news or bool(
+                reply.leases or reply.cancelled_lease_ids or reply.recalled_lease_ids or reply.file_check
+            )
+            has_news = has_news or (is_loaded and state.slot_quota is None and part.slot_quota is not None)
+            replies.insert(0 if campaign is outdated else len(replies), reply)
+            if reply.leases:
+                worker.last_lease_id = max(worker.last_lease_id, state.last_lease_id)
+        if has_news:
+            first, *others = replies or [PollReply(request.sequence, None, [], [])]
+            return (
+                replace(first, record_check=record_check, others=tuple(others))
+                if record_check or others
+                else first
+            )
+        for (campaign, state), part in zip(states, parts, strict=True):
+            if part.campaign == campaign.name and not (
+                state.is_idle
+                or (self._allows_leases(campaign) and campaign.scheduler.can_lease(state.resources.can_hold))
+            ):
+                campaign.add_idle_worker(state)
         return None
+
+    def _grant_leases(
+        self, states: list[tuple[CampaignDispatch, WorkerState]], active: list[CampaignDispatch], now: float
+    ) -> dict[str, list[Lease]]:
+        if len(states) == 1:
+            ((campaign, state),) = states
+            if state.slot_quota is not None:
+                campaign.leases.set_quota(state, None)
+            return {campaign.name: campaign.scheduler.grant_leases(state, now)} if active else {}
+        for campaign, state in states:
+            if state.slot_quota is None:
+                limit_quota(campaign, state, None)
+        return self._shares.grant_leases(dict(states), active, now) if active else {}
 
     def _send_reply(
         self, session: Session | None, worker: str, sequence: int, reply: PollReply | str
@@ -294,39 +370,20 @@ class DispatchMachine:
             self._instructions.answered_front_ends[session.front_end] = None
 
     def _is_known(self, worker: WorkerState) -> bool:
-        return self.leases.workers.get(worker.name) is worker
+        return self.workers.workers.get(worker.name) is worker
 
-    def _get_scheduler(self, request: PollRequest) -> Scheduler | None:
-        return self.scheduler if self.scheduler and self.scheduler.campaign.name == request.campaign else None
+    def _find_rebuilding_campaign(self) -> CampaignDispatch | None:
+        return next((item for item in self.campaigns.values() if item.scheduler.queue.is_rebuilding), None)
 
-    def _find_idle_size(self) -> Resources | None:
-        """Return the resources of idle workers for which there is a job."""
-        if not (self._idle_workers and self._can_lease(accept_any_demand)):
-            return None
-        return next((size for size in self._idle_workers if self._can_lease(size.can_hold)), None)
+    def _find_idle_size(self) -> tuple[CampaignDispatch, Resources] | None:
+        for campaign in self.campaigns.values():
+            if self._allows_leases(campaign) and (size := campaign.find_idle_size()):
+                return campaign, size
+        return None
 
-    def _can_lease(self, accept: DemandFilter) -> bool:
-        return bool(self.scheduler and self._allows_leases() and self.scheduler.can_lease(accept))
-
-    def _allows_leases(self) -> bool:
+    def _allows_leases(self, campaign: CampaignDispatch) -> bool:
         """A fence or drain holds from its entry on, which is when its command returns."""
         site, modes = self._registry.site, self._registry.ledger.site_modes
-        if site in modes.fenced or (site in modes.drained and self._draining_scheduler is not self.scheduler):
+        if site in modes.fenced or (site in modes.drained and not campaign.withholds_surplus):
             return False
-        return self.knows_all_leases and not self.is_paused
-
-    def follow_campaign(self) -> None:
-        campaign = self._registry.latest_campaign
-        if campaign and (
-            not campaign.state.has_plan or campaign.ledger.is_complete or campaign.ledger.is_abandoned
-        ):
-            campaign = None
-        version = campaign.ledger.pipeline.version if campaign else None
-        if campaign is not (self.scheduler.campaign if self.scheduler else None):
-            for lease in list(self.leases):
-                self.leases.remove_lease(lease)
-            self.scheduler = Scheduler(campaign, self.leases, self._lease_ids) if campaign else None
-        elif version == self._pipeline_version:
-            return
-        self._pipeline_version = version
-        self._due_workers = deque(reversed(self.leases.workers.values()))  # A review announces `version`.
+        return self.knows_all_leases and not (self._registry.is_paused or campaign.ledger.is_paused)

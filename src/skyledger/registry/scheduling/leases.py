@@ -72,6 +72,7 @@ class WorkerState(_Untracked):
     is_draining: bool = False
     sequence: int = -1
     slot_count: int = 0
+    slot_quota: int | None = None  # The part of `slot_count` that the table's campaign may use (R26).
     resources: Resources = NO_RESOURCES
     pipeline_version: str | None = None
     problem: str | None = None  # Why the worker cannot run jobs.
@@ -79,9 +80,11 @@ class WorkerState(_Untracked):
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     unfinished_count: int = 0  # The total over the worker's leases.
     profile: tuple[object, ...] = ()  # The poll's fields that the table's totals depend on. Empty if late.
+    # These three are set only in the site's own table, which has no leases.
+    last_poll: PollRequest | None = None
     session: Session | None = None
-    open_poll: PollRequest | None = None
     answered_sequence: int = -1  # The last poll that was answered in `session`.
+    open_poll: PollRequest | None = None
     is_idle: bool = False  # The worker is in the queue of workers that wait for a lease.
     late_since: float | None = None
     # Replaces a late worker's grace period once its connection has closed. Infinite while its loss commits.
@@ -91,6 +94,10 @@ class WorkerState(_Untracked):
     def restart_key(self) -> tuple[str, str]:
         """The same for every start of one worker: its name without the random suffix, and its machine."""
         return self.name.rsplit(".", 1)[0], self.machine
+
+    @property
+    def allowed_slot_count(self) -> int:
+        return self.slot_count if self.slot_quota is None else self.slot_quota
 
     @property
     def is_large(self) -> bool:
@@ -141,8 +148,10 @@ class LeaseTable:
         self._join_count = 0
         self._latest_starts: dict[tuple[str, str], WorkerState] = {}  # By `restart_key`.
         self.usable_workers: dict[str, int] = {}  # The slot count of each worker with slots and no `problem`.
-        self.slot_count = 0  # `slot_count` and `idle_slot_count` are totals over `usable_workers`.
-        self.idle_slot_count = 0
+        self.total_slot_count = 0  # This and `_idle_slot_count` are totals over `usable_workers`.
+        self._idle_slot_count = 0
+        self.slot_limit: int | None = None  # The campaign's part of the site, while several run.
+        self.quota_slot_count = 0  # The total of the workers' `slot_quota`.
         self.backlog_slot_counts = Counter[Backlog | None]()  # `slot_count`, by the workers' `backlog`.
         self.worker_sizes = Counter[tuple[int, Resources]]()  # Usable workers, by slot count and resources.
         self.job_count = 0  # The total over all leases.
@@ -158,6 +167,20 @@ class LeaseTable:
     @property
     def worker_count(self) -> int:
         return sum(map(len, self.live_workers.values()))
+
+    @property
+    def slot_count(self) -> int:
+        return (
+            self.total_slot_count if self.slot_limit is None else min(self.total_slot_count, self.slot_limit)
+        )
+
+    @property
+    def idle_slot_count(self) -> int:
+        return max(0, self._idle_slot_count - (self.total_slot_count - self.slot_count))
+
+    def set_quota(self, worker: WorkerState, slot_quota: int | None) -> None:
+        self.quota_slot_count += (slot_quota or 0) - (worker.slot_quota or 0)
+        worker.slot_quota = slot_quota
 
     def update_worker(self, request: PollRequest, sent_at: float) -> WorkerState:
         if request.stages:
@@ -187,19 +210,21 @@ class LeaseTable:
         self.live_workers.setdefault((worker.problem, worker.pipeline_version), {})[worker.name] = None
         if worker.slot_count and worker.problem is None:
             self.usable_workers[worker.name] = worker.slot_count
-            self.slot_count += worker.slot_count
+            self.total_slot_count += worker.slot_count
             self.backlog_slot_counts[worker.backlog] += worker.slot_count
             self.worker_sizes[worker.slot_count, worker.resources] += 1
-            self.idle_slot_count += max(0, worker.slot_count - worker.unfinished_count)
+            self._idle_slot_count += max(0, worker.slot_count - worker.unfinished_count)
         return worker
 
     def mark_late(self, worker: WorkerState, now: float) -> None:
         """The worker keeps its leases, but no longer counts."""
         worker.late_since, worker.open_poll, worker.profile = now, None, ()
+        self.set_quota(worker, None)
         self._remove_from_totals(worker)
 
     def remove_worker(self, worker: WorkerState) -> None:
         """Forget a worker that has no leases."""
+        self.set_quota(worker, None)
         self._remove_from_totals(self.workers.pop(worker.name))
         self._remove_size(worker)
         if self._latest_starts.get(worker.restart_key) is worker:
@@ -295,9 +320,9 @@ class LeaseTable:
     def _add_unfinished_jobs(self, lease: ActiveLease, job_count: int) -> None:
         worker, slot_count = self.workers[lease.worker], self.usable_workers.get(lease.worker, 0)
         self.unfinished_counts[lease.stage_name] += job_count
-        self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
+        self._idle_slot_count -= max(0, slot_count - worker.unfinished_count)
         worker.unfinished_count += job_count
-        self.idle_slot_count += max(0, slot_count - worker.unfinished_count)
+        self._idle_slot_count += max(0, slot_count - worker.unfinished_count)
 
     def _remove_size(self, worker: WorkerState) -> None:
         worker_counts = self.machines_by_size[worker.resources]
@@ -307,13 +332,13 @@ class LeaseTable:
 
     def _remove_from_totals(self, worker: WorkerState) -> None:
         slot_count = self.usable_workers.pop(worker.name, 0)
-        self.slot_count -= slot_count
+        self.total_slot_count -= slot_count
         self.backlog_slot_counts[worker.backlog] -= slot_count
         if slot_count:
             self.worker_sizes[size := (slot_count, worker.resources)] -= 1
             if not self.worker_sizes[size]:
                 del self.worker_sizes[size]
-        self.idle_slot_count -= max(0, slot_count - worker.unfinished_count)
+        self._idle_slot_count -= max(0, slot_count - worker.unfinished_count)
         self.evidence.remove_worker(worker.name)
         names = self.live_workers.get(condition := (worker.problem, worker.pipeline_version), {})
         names.pop(worker.name, None)

@@ -47,8 +47,6 @@ class SitesObserved:
 class MovesCommitted:
     """A `PendingReassignment` was applied. It had no effect if one of its blocks got a done job first."""
 
-    campaign: str
-
 
 @dataclass(frozen=True, slots=True)
 class WithholdBlocks:
@@ -63,8 +61,9 @@ Instruction = WithholdBlocks | PendingReassignment | Reassign | Rejoin
 
 
 class ReassignmentMachine:
-    def __init__(self, registry: RegistryMachine) -> None:
+    def __init__(self, registry: RegistryMachine, campaign: SiteCampaign) -> None:
         self._registry = registry
+        self._campaign = campaign
         self._site = registry.site
         self._stalled_since: float | None = None
         self._stores_stalled_since: float | None = None  # Set only while `_stalled_since` is.
@@ -84,10 +83,9 @@ class ReassignmentMachine:
 
     def handle_event(self, event: Event, now: float) -> list[Instruction]:
         """The instructions must be finished, in order, or have failed before the next event."""
+        campaign = self._campaign
         if isinstance(event, MovesCommitted):
-            return self._propose_pending_moves(self._registry.campaigns[event.campaign])
-        if (campaign := self._registry.latest_campaign) is None:
-            return []
+            return self._propose_pending_moves(campaign)
         report = event.reports[self._site]
         self._track_stall(campaign, event.scheduler, report, now)
         self._link_rate.record_report(report, now)
@@ -170,7 +168,7 @@ class ReassignmentMachine:
     def _plan_fence(
         self, campaign: SiteCampaign, reports: Reports, silent_seconds: Mapping[str, float]
     ) -> Reassign | None:
-        modes, timeout_s = self._registry.ledger.site_modes, campaign.policy.fence_after_s
+        modes, timeout_s = self._registry.ledger.site_modes, self._registry.ledger.fence_after_s
         silent_sites = {site for site, seconds in silent_seconds.items() if seconds > timeout_s}
         for site in sorted(silent_sites.union(modes.fenced) - {self._site}):
             moves = self._plan_takeover(campaign, reports, site)

@@ -209,6 +209,10 @@ class Scheduler:
             return False
         return self.queue.can_lease(accept) or any(accept(lease.resources) for lease in self._stragglers)
 
+    def has_work(self, worker: WorkerState) -> bool:
+        """Return False only if `grant_leases` would grant nothing."""
+        return self.can_lease() or bool(self.attributor.list_active_stages(worker.machine))
+
     def list_oversized_blocks(self) -> list[tuple[Resources, Sequence[int]]]:
         """Return the runnable blocks of which no job fits any worker, by the least that their jobs need."""
         waiting = self.queue.list_waiting_blocks() if self.leases.worker_sizes else ()
@@ -239,7 +243,9 @@ class Scheduler:
         for name, stage in self.campaign.ledger.pipeline.stages.items():
             if job_seconds := self.durations.get_mean_seconds(name):
                 job_count = self.leases.count_concurrent_jobs(get_stage_resources(stage))
-                slot_seconds[name] = job_seconds * (self.leases.slot_count / job_count if job_count else 1.0)
+                slot_seconds[name] = job_seconds * (
+                    self.leases.total_slot_count / job_count if job_count else 1.0
+                )
         return slot_seconds
 
     def grant_leases(self, worker: WorkerState, now: float) -> list[Lease]:

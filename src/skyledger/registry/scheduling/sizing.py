@@ -36,10 +36,10 @@ def is_occupied(worker: WorkerState, durations: DurationModel, max_job_bytes: fl
 
     This spares most polls and reviews of a large fleet a `WorkerBudget`.
     """
-    if worker.unfinished_count < worker.slot_count:
+    if worker.unfinished_count < worker.allowed_slot_count:
         return False
     interval_s = MAX_PREFETCH_INTERVAL_S if max_job_bytes >= MIN_LARGE_JOB_BYTES else HORIZON_S
-    min_duration_s = interval_s * worker.slot_count
+    min_duration_s = interval_s * worker.allowed_slot_count
     estimates = (durations.estimate_duration(lease.block) for lease in worker.leases.values())
     return all(estimate and estimate.mean_s > min_duration_s for estimate in estimates)
 
@@ -99,7 +99,8 @@ class WorkerBudget:
 
     def size_lease(self, block: int, job: Resources, available_count: int) -> int:
         """Return how many of the block's `available_count` jobs to lease next; 0 if the worker is full."""
-        max_count = self._total.count_fitting_jobs(job)
+        if (max_count := self._total.count_fitting_jobs(job)) < 1:  # One job exceeds the `slot_quota`.
+            return 0 if self._worker.unfinished_count else min(1, available_count)
         slot_count, load = int(max_count), max_count - self._free.count_fitting_jobs(job)
         job_count = self._size_by_horizon(block, slot_count, load, available_count)
         # The next run is leased while all slots are still busy, so that its inputs can be prefetched.
@@ -141,4 +142,4 @@ class WorkerBudget:
         self._free.add_jobs(job, load)
 
     def _create_capacity(self) -> WorkerCapacity:
-        return WorkerCapacity(self._worker.slot_count, self._worker.resources)
+        return WorkerCapacity(self._worker.slot_count, self._worker.resources, self._worker.slot_quota)

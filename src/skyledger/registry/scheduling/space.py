@@ -95,6 +95,10 @@ class SpaceBudget:
         reserved_bytes = self._reserve_ratio * (self._estimate_unaccepted_bytes() + pending_bytes)
         return self._free_bytes - pending_bytes >= reserved_bytes
 
+    def estimate_reserved_bytes(self) -> float:
+        """Return the free space that other campaigns must leave for this one's acceptance."""
+        return self._reserve_ratio * self._estimate_unaccepted_bytes()
+
     def _estimate_unaccepted_bytes(self) -> float:
         return self._estimate_bytes(self._campaign.sealed_job_counts + self._unsealed_counts)
 
