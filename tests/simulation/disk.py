@@ -32,7 +32,7 @@ class _Inode:
     content: bytearray = field(default_factory=bytearray)
     unsynced_changes: list[_Change] = field(default_factory=list)
     synced_size: int = 0  # At the last fsync.
-    has_failed_write: bool = False
+    size_before_failure: int | None = None  # `synced_size` at the latest write, if that failed.
 
     def change_content(self, offset: int, data: bytes | None) -> None:
         end = None if data is None else offset + len(data)
@@ -130,15 +130,16 @@ class SimulatedFile:
         growth = self._disk.allocate_bytes(max(0, offset + len(data) - size))
         if prefix := data[: max(0, size + growth - offset)]:
             inode.change_content(offset, prefix)
-        inode.has_failed_write = len(prefix) < len(data)
-        if inode.has_failed_write:
+        inode.size_before_failure = inode.synced_size if len(prefix) < len(data) else None
+        if len(prefix) < len(data):
             raise _create_error(errno.ENOSPC, self._path)
 
     def truncate(self, size: int) -> None:
         # The next process syncs the part of a frame that a full disk took, and then truncates it.
-        if size < (inode := self._get_inode()).synced_size and not inode.has_failed_write:
+        inode = self._get_inode()
+        if size < (inode.synced_size if inode.size_before_failure is None else inode.size_before_failure):
             self._disk.observe_overwrite(self._path)
-        inode.has_failed_write = False
+        inode.size_before_failure = None
         inode.change_content(size, None)
 
     def get_size(self) -> int:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import pyarrow.parquet as pq
 
 from skyledger.plan.plan import Plan
-from tests.simulation.graphs import CATALOG, DETECTOR, KEY_FIELDS, SURVEY, Graph, GraphStage
+from tests.simulation.graphs import CATALOG, DETECTOR, KEY_FIELDS, PATCH, SURVEY, Graph, GraphStage
 from tests.simulation.invariants.files import FileIndex
 from tests.simulation.invariants.ledger import CampaignFacts
 from tests.simulation.invariants.violations import check_rule
@@ -98,19 +98,22 @@ class GraphChecker:
                 check_rule("repeats", is_adopted or is_rerun, "%s has the outputs of %s", label, attempt.key)
 
     def _check_gathered_rows(self, stage: GraphStage) -> None:
-        """R24: each accepted job returned one row of each table. Only an operator may exclude some."""
-        reasons = (
-            job.row["exclusion_reason"] for job in self.jobs[self._gathering_stages[stage.name]].values()
-        )
-        has_exclusion = any(reason and "input" not in reason for reason in reasons)
-        jobs = self.jobs[stage.name].values()
+        """R24: each accepted job returned one row of each table, which only an excluded patch may omit."""
+        gathering_jobs = self.jobs[self._gathering_stages[stage.name]]
+        reasons = {key: job.row["exclusion_reason"] for key, job in gathering_jobs.items()}
+        excluded_keys = {key for key, reason in reasons.items() if reason and "input" not in reason}
+        optional_keys = {
+            _project_overlap(overlap, DETECTOR)
+            for overlap in self._overlaps
+            if _project_overlap(overlap, PATCH) in excluded_keys
+        }
+        jobs = {key: job for key, job in self.jobs[stage.name].items() if job.outputs}
+        returned = Counter(_read_token(stage, job) for job in jobs.values())
+        required = Counter(_read_token(stage, jobs[key]) for key in jobs.keys() - optional_keys)
         for table in stage.tables:
-            expected = Counter(_read_token(stage, job) for job in jobs if job.outputs)
-            leaves = (
-                job.outputs.get(table) for job in self.jobs[self._gathering_stages[stage.name]].values()
-            )
+            leaves = (job.outputs.get(table) for job in gathering_jobs.values())
             tokens = Counter(token for leaf in leaves if leaf for token in _read_table_tokens(leaf))
-            is_valid = tokens <= expected if has_exclusion else tokens == expected
+            is_valid = required <= tokens <= returned
             check_rule("R24", is_valid, "%s has other rows than its accepted jobs returned", table)
 
     def _join_stages(self, reader: GraphStage, source: str) -> dict[InputKey, set[InputKey]]:

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from skyledger.protocol.operator import Status
 from skyledger.protocol.problems import ProblemKind
 from skyledger.system.clock import get_time
@@ -40,6 +42,9 @@ class ViewChecker:
         awaits_approval = any(stage.approval == "required" for stage in status.stages.values()) and (
             status.stale or ProblemKind.APPROVAL in blocking_kinds
         )
+        if awaits_approval and status.state == "blocked" and blocking_kinds - {ProblemKind.APPROVAL}:
+            details = [item for item in status.problem_details if item.kind != ProblemKind.APPROVAL]
+            status, awaits_approval = replace(status, problem_details=details), False
         self.states.add(state := "awaiting approval" if awaits_approval else status.state)
         if state == "blocked":
             check_rule("P4", self.may_be_blocked(status), "blocked by %s", status.problems)
