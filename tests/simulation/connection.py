@@ -31,6 +31,7 @@ class Connection:
         self.server_calls: dict[asyncio.Future, ServerCall] = {}  # By the client's future.
         self.notifier = DisconnectionNotifier()
         self._fabric = fabric
+        self._names = (client.name, target)
         self._sites = (client.identity.site, fabric.cluster.nodes[target].site)
         self._relay_sites = [site for site in fabric.cluster.sites if is_detour and site not in self._sites]
         self._streams = (Stream(), Stream())
@@ -56,7 +57,7 @@ class Connection:
         self.send_frame(REQUEST, 1, cancel_call)
 
     def send_frame(self, direction: int, size: int, deliver: Callable[[], None]) -> None:
-        if size > self._fabric.max_segment_bytes.get((self.client.name, self.target)[direction], size):
+        if size > self._fabric.max_segment_bytes.get(self._names[direction], size):
             self._is_stalled = True
             self.update_state()
         if not self.is_closed:
@@ -95,22 +96,23 @@ class Connection:
                 future.set_result(RpcError(ErrorCode.UNREACHABLE, f"{self.target}: {reason}"))
 
     def _find_route(self, direction: int) -> Route | None:
-        names = (self.client.name, self.target)
+        fabric, names = self._fabric, self._names
         if self._is_stalled:
             return None
-        if names[0] != names[1] and not self._fabric.isolated_nodes.isdisjoint(names):
+        if fabric.isolated_nodes and names[0] != names[1] and not fabric.isolated_nodes.isdisjoint(names):
             return None
-        if (
-            names in self._fabric.blocked_dials
-            or (names[direction], names[1 - direction]) in self._fabric.cut_node_pairs
-        ):
+        if fabric.blocked_dials and names in fabric.blocked_dials:
+            return None
+        if fabric.cut_node_pairs and (names[direction], names[1 - direction]) in fabric.cut_node_pairs:
             return None
         source, target = self._sites[direction], self._sites[1 - direction]
-        hops = list(starmap(self._fabric.topology.find_route, pairwise([source, *self._relay_sites, target])))
+        if not self._relay_sites:
+            return fabric.topology.find_route(source, target)
+        hops = list(starmap(fabric.topology.find_route, pairwise([source, *self._relay_sites, target])))
         return list(chain(*hops)) if all(hops) else None
 
     def _flush_backlog(self, direction: int) -> None:
-        backlog, names = self._backlogs[direction], (self.client.name, self.target)
+        backlog, names = self._backlogs[direction], self._names
         while backlog and (route := self._find_route(direction)):
             self._fabric.topology.transmit_frame(self._streams[direction], route, names, *backlog.popleft())
 

@@ -6,6 +6,7 @@ import itertools
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 
 LOCAL_DELAY_S = 0.0003
@@ -24,7 +25,7 @@ def get_virtual_time() -> float:
 
 def schedule_callback(deadline: float, callback: Callable[[], None]) -> asyncio.TimerHandle:
     """Run `callback` outside every process, so that no pause or kill affects it."""
-    return asyncio.get_running_loop().call_at(deadline, callback, context=contextvars.Context())
+    return asyncio.get_running_loop().schedule_timer(deadline, callback, context=contextvars.Context())
 
 
 @dataclass(eq=False)
@@ -101,25 +102,29 @@ class Topology:
         self, stream: Stream, route: Route, names: tuple[str, str], size: int, deliver: Callable[[], None]
     ) -> None:
         """Call `deliver` after `size` bytes have passed the slowest link of `route` and all its delays."""
-
-        def propagate_frame() -> None:
-            arrival = get_virtual_time() + self.extra_delays_s.get(frozenset(names), 0.0)
-            for source, target in route:
-                self.byte_counts[source, target] += size
-                if source == target:
-                    arrival += LOCAL_DELAY_S * self._random.uniform(0.5, 1.5)
-                else:
-                    arrival += REMOTE_DELAY_S * self._random.uniform(0.97, 1.03)
-            stream.last_arrival = max(stream.last_arrival, arrival)
-            schedule_callback(stream.last_arrival, deliver)
-
         link = stream.link if stream.queued_bytes else self.links[route[0]]
         if len(route) > 1 and not stream.queued_bytes:
             link = min((self.links[pair] for pair in route), key=lambda link: link.bytes_per_s)
         if stream.queued_bytes or link.bytes_per_s < float("inf"):
-            link.enqueue_frame(stream, _Frame(size, propagate_frame))
+            propagate = partial(self._propagate_frame, stream, route, names, size, deliver)
+            link.enqueue_frame(stream, _Frame(size, propagate))
         else:
-            propagate_frame()
+            self._propagate_frame(stream, route, names, size, deliver)
+
+    def _propagate_frame(
+        self, stream: Stream, route: Route, names: tuple[str, str], size: int, deliver: Callable[[], None]
+    ) -> None:
+        arrival = get_virtual_time()
+        if self.extra_delays_s:
+            arrival += self.extra_delays_s.get(frozenset(names), 0.0)
+        for pair in route:
+            self.byte_counts[pair] += size
+            if pair[0] == pair[1]:
+                arrival += LOCAL_DELAY_S * self._random.uniform(0.5, 1.5)
+            else:
+                arrival += REMOTE_DELAY_S * self._random.uniform(0.97, 1.03)
+        stream.last_arrival = max(stream.last_arrival, arrival)
+        schedule_callback(stream.last_arrival, deliver)
 
     def _is_link_up(self, pair: SitePair) -> bool:
         return pair not in self.cut_times and self.isolated_sites.isdisjoint(pair)
