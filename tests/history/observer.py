@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import itertools
+import random
 import tempfile
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -23,13 +25,15 @@ from skyledger.net.transport import open_network
 from skyledger.pipeline.versions import pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
+from skyledger.protocol import control
 from skyledger.protocol.operator import CLOSED_STATES
 from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import ReleaseRefusedError, SkyledgerError
+from tests.history.checker.history import CONCURRENT_CAMPAIGN
 from tests.history.checker.release import hash_tree
-from tests.history.command import CommandRunner
+from tests.history.command import CommandRunner, create_reason
 from tests.history.operations import RacingOperator
 from tests.history.recorder import Recorder, RecordingNetwork, create_site_recorder
 from tests.history.workload import read_readable_sites
@@ -42,11 +46,18 @@ PUBLISH_INTERVAL_S = 1.5
 EXPORT_INTERVAL_S = 1.0
 SUBMIT_INTERVAL_S = 5.0
 EXPORT_IDLE_RATIO = 3.0
+PAUSE_INTERVAL_S = 5.0
+PAUSE_RATE = 0.15
 
 
 class Observer:
     def __init__(
-        self, client: OperatorClient, recorder: Recorder, campaign: CampaignConfig, plan: Plan
+        self,
+        client: OperatorClient,
+        recorder: Recorder,
+        campaign: CampaignConfig,
+        plan: Plan,
+        names_campaign: bool,
     ) -> None:
         self.has_exported = asyncio.Event()
         self._has_campaign = asyncio.Event()
@@ -55,6 +66,7 @@ class Observer:
         self._recorder = recorder
         self._campaign = campaign
         self._plan = plan
+        self._name = campaign.name if names_campaign else None
 
     async def run(self, operator: RacingOperator | None) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -64,13 +76,22 @@ class Observer:
             if operator:
                 tasks.create_task(_repeat_operation(operator.resolve_failures, FAILURES_INTERVAL_S))
                 tasks.create_task(_repeat_operation(operator.run_step, STATUS_INTERVAL_S))
+            if self._name == CONCURRENT_CAMPAIGN:
+                tasks.create_task(_repeat_operation(self._toggle_pause, PAUSE_INTERVAL_S))
             for operation, interval_s in (
-                (self._client.get_records, RECORDS_INTERVAL_S),
+                (partial(self._client.get_records, self._name), RECORDS_INTERVAL_S),
                 (self._resubmit_campaign, SUBMIT_INTERVAL_S),
                 (self._publish_release, PUBLISH_INTERVAL_S),
                 (self._read_release, EXPORT_INTERVAL_S),
             ):
                 tasks.create_task(_repeat_operation(operation, interval_s))
+
+    async def _toggle_pause(self) -> None:
+        """Any site's operator ends a pause, since the one that started it may be gone."""
+        if (await self._client.get_status(self._name)).state == "paused":
+            await self._client.commit_action(self._name, control.Resume(), create_reason())
+        elif random.random() < PAUSE_RATE:
+            await self._client.commit_action(self._name, control.Pause(), create_reason())
 
     async def _resubmit_campaign(self) -> None:
         ancestry = await read_ancestry(self._client, self._campaign, supersedes=False)
@@ -80,7 +101,7 @@ class Observer:
         await self._client.submit_campaign(self._campaign, replace(self._plan, pipeline=pipeline), ancestry)
 
     async def _poll_status(self) -> None:
-        name = (await self._client.get_status(timeout_s=STATUS_TIMEOUT_S)).campaign
+        name = (await self._client.get_status(self._name, timeout_s=STATUS_TIMEOUT_S)).campaign
         if name == self._campaign.name:
             self._has_campaign.set()
         else:
@@ -95,21 +116,23 @@ class Observer:
 
     async def _publish_release(self) -> None:
         try:
-            await publish_release(self._client)
+            await publish_release(self._client, self._name)
         except ReleaseRefusedError as error:
             if error.is_permanent:
-                self._recorder.append_event("permanent_refusal", reasons=error.reasons)
+                self._recorder.append_event("permanent_refusal", campaign=self._name, reasons=error.reasons)
 
     async def _read_release(self) -> None:
         started_at, root_digest, message = time.monotonic(), None, None
         with tempfile.TemporaryDirectory(prefix="skyledger-reader-") as parent:
             directory = Path(parent, "release")
             try:
-                root_digest = (await export_release(self._client, directory)).root_digest
+                root_digest = (await export_release(self._client, directory, self._name)).root_digest
             except SkyledgerError as error:
                 message = str(error)
             tree_digest = await asyncio.to_thread(hash_tree, directory) if directory.exists() else None
-        self._recorder.append_event("export", release=root_digest, tree_digest=tree_digest, error=message)
+        self._recorder.append_event(
+            "export", campaign=self._name, release=root_digest, tree_digest=tree_digest, error=message
+        )
         if root_digest:
             self.has_exported.set()
             await asyncio.sleep(EXPORT_IDLE_RATIO * (time.monotonic() - started_at))
@@ -130,8 +153,12 @@ async def open_observer(
     campaign: CampaignConfig,
     plan: Plan,
     operator_seed: int | None,
+    names_campaign: bool = False,
 ) -> AsyncIterator[Observer]:
-    """Yield a running observer. With an `operator_seed` it also issues random commands."""
+    """Yield a running observer. With an `operator_seed` it also issues random commands.
+
+    Without `names_campaign`, its queries concern the site's default campaign.
+    """
     cluster, identity = load_cluster(cluster_path), Identity(site, Role.OPERATOR)
     with contextlib.closing(
         create_site_recorder(history_directory, cluster, site, Role.OPERATOR)
@@ -140,11 +167,13 @@ async def open_observer(
             "settings", readable_sites=read_readable_sites(campaign), link_caps=_list_link_caps(cluster)
         )
         async with (
-            open_network(cluster, cluster_path.parent, identity, f"{site}-operator-observer") as network,
+            open_network(
+                cluster, cluster_path.parent, identity, f"{site}-operator-{campaign.name}"
+            ) as network,
             open_background_tasks() as start_task,
         ):
             client = OperatorClient(RecordingNetwork(network, recorder), cluster)
-            observer = Observer(client, recorder, campaign, plan)
+            observer = Observer(client, recorder, campaign, plan, names_campaign)
             operator = None
             if operator_seed is not None:
                 runner = CommandRunner(history_directory, cluster_path, site)

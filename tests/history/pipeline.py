@@ -87,6 +87,7 @@ async def summarize_inputs(job: Any) -> dict[str, bytes | pa.Table]:
         raise RuntimeError("injected failure")
     outputs = {"result": random.randbytes(16)}
     attempt = {
+        "campaign": job.parameters.get("label"),
         "stage": job.stage,
         "key": _get_key(job),
         "result": hashlib.sha256(outputs["result"]).hexdigest(),

@@ -123,15 +123,8 @@ class RecordingNetwork:
     def _describe_reply(self, reply: object) -> dict[str, Any]:
         match reply:
             case work.PollReply():
-                leases = [
-                    _select_fields(
-                        lease, "lease_id", "block", "epoch", "attempt", "exclusion_reason", "is_probe"
-                    )
-                    | {"jobs": list(BitMap.deserialize(lease.jobs))}
-                    | {"inputs": [(file.block, file.digest.hex()) for file in lease.inputs]}
-                    for lease in reply.leases
-                ]
-                return {"leases": leases, "cancelled_lease_ids": reply.cancelled_lease_ids}
+                first, *others = map(_describe_poll_reply, (reply, *reply.others))
+                return first | {"others": others} if others else first
             case work.ReportReply():
                 return {"verdicts": list(map(describe_verdict, reply.verdicts))}
             case operator.Status():
@@ -176,11 +169,24 @@ class RecordingNetwork:
         }
 
 
+def _describe_poll_reply(reply: work.PollReply) -> dict[str, Any]:
+    leases = [
+        _select_fields(lease, "lease_id", "block", "epoch", "attempt", "exclusion_reason", "is_probe")
+        | {"jobs": list(BitMap.deserialize(lease.jobs))}
+        | {"inputs": [(file.block, file.digest.hex()) for file in lease.inputs]}
+        for lease in reply.leases
+    ]
+    fields = {"leases": leases, "cancelled_lease_ids": reply.cancelled_lease_ids}
+    return fields | {"subject": reply.plan and reply.plan.campaign}
+
+
 def _describe_request(request: object) -> dict[str, Any]:
     match request:
         case work.PollRequest():
             fields = _select_fields(request, "campaign", "unreadable_blocks", "pipeline_version", "machine")
             lease_ids = [sample.lease_id for sample in request.samples]
+            if request.others:
+                fields["others"] = list(map(_describe_request, request.others))
             return {"lease_count": len(request.leases), "succeeded_lease_ids": lease_ids, **fields}
         case work.ReportRequest():
             return {

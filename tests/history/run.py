@@ -21,9 +21,10 @@ from skyledger.system.errors import SkyledgerError
 from skyledger.testbed.actions import FaultAction
 from skyledger.testbed.cluster import TestbedOptions, open_testbed
 from skyledger.testbed.nodes import LocalNode
+from skyledger.testbed.output import OutputPaths
 from skyledger.testbed.runner import ScenarioRun
 from tests.history.checker.events import load_events
-from tests.history.checker.history import History
+from tests.history.checker.history import CONCURRENT_CAMPAIGN, History
 from tests.history.checker.promises import find_violations, measure_coverage
 from tests.history.checker.release import load_release
 from tests.history.command import REPOSITORY_DIRECTORY
@@ -51,7 +52,8 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
     )
     # Campaign files are submitted from several directories, so none may contain the pipeline's package.
     (pipeline_directory := output_directory.absolute() / "pipeline").mkdir(parents=True)
-    scenario = replace(scenario, directory=str(pipeline_directory))
+    campaigns = tuple(replace(item, directory=str(pipeline_directory)) for item in scenario.campaigns)
+    scenario = replace(scenario, directory=str(pipeline_directory), campaigns=campaigns)
     try:
         with (
             mock.patch("skyledger.testbed.faults.FaultAction", _create_action_class(history_directory)),
@@ -63,7 +65,19 @@ def run_checked_scenario(scenario: Scenario, output_directory: Path, workload: W
             run_coroutine(_record_scenario(scenario, output_directory, history_directory, workload))
     except SkyledgerError as error:
         return RunResult([f"run: {error}"], {})
-    history, release = History(load_events(history_directory)), load_release(release_directory)
+    events = load_events(history_directory)
+    result = _check_campaign(History(events), release_directory)
+    if scenario.campaigns:
+        directory = OutputPaths(output_directory).other_releases / CONCURRENT_CAMPAIGN
+        errors, coverage = _check_campaign(History(events, CONCURRENT_CAMPAIGN), directory)
+        result.errors.extend(f"{CONCURRENT_CAMPAIGN}: {error}" for error in errors)
+        for key in ("acknowledged_jobs", "voided_jobs", "paused_polls"):
+            result.coverage[f"concurrent_{key}"] = coverage[key]
+    return result
+
+
+def _check_campaign(history: History, release_directory: Path) -> RunResult:
+    release = load_release(release_directory)
     errors = [f"verify: {problem}" for problem in verify_release(release_directory, process_count=1).problems]
     return RunResult(errors + find_violations(history, release), measure_coverage(history, release))
 
@@ -122,7 +136,7 @@ async def _record_scenario(
         worker_command=(*launcher, "tests.history.worker", str(history_directory)),
         registry_launcher=(*launcher, "tests.history.registry", str(history_directory)),
     )
-    campaign, plan = scenario.campaign, build_pinned_plan(scenario.campaign, scenario.directory)
+    plans = [build_pinned_plan(config, scenario.directory) for config in scenario.configs]
     with contextlib.ExitStack() as after_shutdown:
         async with (
             serve_s3(scenario, output_directory / "seaweedfs") as gateway,
@@ -132,7 +146,7 @@ async def _record_scenario(
             if workload.cancel_after_s is None:
                 run = ScenarioRun(testbed)
             else:
-                run_class = ReuseRun if campaign.reuse_from else SuccessionRun
+                run_class = ReuseRun if scenario.campaign.reuse_from else SuccessionRun
                 run = run_class(testbed, history_directory, workload.cancel_after_s)
             after_shutdown.callback(run.write_report)
             observers = [
@@ -144,8 +158,10 @@ async def _record_scenario(
                         campaign,
                         plan,
                         workload.operator_seed,
+                        names_campaign=bool(scenario.campaigns),
                     )
                 )
+                for campaign, plan in zip(scenario.configs, plans, strict=True)
                 for site in scenario.sites
             ]
 
@@ -158,7 +174,7 @@ async def _record_scenario(
 
             faults = (*workload.storage_faults, *workload.overloads)
             await gather_results([run.execute_phases(), *map(inject_after_submission, faults)])
-            await _wait_for_reader(observers)
+            await _wait_for_reader(observers[: len(scenario.sites)])
 
 
 async def _wait_for_reader(observers: list[Observer]) -> None:

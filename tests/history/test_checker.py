@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.history.checker.history import CONCURRENT_CAMPAIGN
 from tests.history.checker.promises import CHECKS
 from tests.history.example import Example, build_lease
 
@@ -445,6 +446,14 @@ def test_earlier_grant_with_the_same_lease_id_hides_no_violation() -> None:
     example.add_call("last pause", "westhaven", "site.pause", {"is_paused": True})
     example.add_poll("late poll", "westhaven", "v2", build_lease(1, 2) | {"lease_id": 7})
     assert "check_local_pauses" in example.list_failed_checks()
+
+
+@pytest.mark.parametrize(("subject", "is_rejected"), [(CONCURRENT_CAMPAIGN, False), ("second", True)])
+def test_pause_concerns_only_its_own_campaigns_part_of_a_poll(subject: str, is_rejected: bool) -> None:
+    example = Example()
+    example.requests["paused poll"].update(campaign="second", others=[{"campaign": CONCURRENT_CAMPAIGN}])
+    example.replies["paused poll"]["others"] = [{"subject": subject, "leases": [build_lease(1, 2)]}]
+    assert example.list_failed_checks() == ({"check_pauses"} if is_rejected else set())
 
 
 def test_stall_with_a_problem_is_accepted() -> None:

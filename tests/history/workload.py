@@ -12,16 +12,19 @@ from msgspec.structs import replace
 
 from skyledger.config.campaign import CameraConfig, CampaignConfig, ExposuresConfig, ReadabilityRule
 from skyledger.config.reuse import RerunConfig
-from skyledger.config.scenario import Action, Fault, Scenario
+from skyledger.config.scenario import Action, Fault, FurtherCampaign, Scenario
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.plan.synthetic import generate_exposures
 from tests.history.checker.events import ATTEMPT_LOG
+from tests.history.checker.history import CONCURRENT_CAMPAIGN
 from tests.history.overload import SERVICE_TIMES_S, STORAGE, OverloadFault
 from tests.history.pipeline import FAILING_MAX_ATTEMPTS
 from tests.history.schedule import LAST_TRIGGER_S
 from tests.history.storage import StorageFault
 
 FAULTS_ONLY_PERIOD = 5  # Every fifth seed has no commands, which could mask a stall or justify a revocation.
+FIRST_CONCURRENT_SEED = 5_000_000  # From this seed, those runs have a second campaign instead.
+CONCURRENT_EXPOSURE_COUNT = 15
 FEATURE_RATE = 0.4
 SITES_COLUMN = "sites"
 RESTRICTED_RA_QUANTILES = (0.12, 0.7)
@@ -47,6 +50,8 @@ def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scena
     if scenario.campaign.pipeline.stages:
         scenario = add_attempt_log(scenario, directory)
     if seed % FAULTS_ONLY_PERIOD == 0:
+        if seed >= FIRST_CONCURRENT_SEED:
+            scenario = add_concurrent_campaign(scenario, Random(f"concurrency-{seed}"))
         return scenario, Workload()
     random, workload = Random(f"workload-{seed}"), Workload(seed)
     campaign, faults = scenario.campaign, scenario.faults
@@ -78,6 +83,20 @@ def draw_workload(seed: int, scenario: Scenario, directory: Path) -> tuple[Scena
 def add_attempt_log(scenario: Scenario, directory: Path) -> Scenario:
     path = directory.absolute() / "history" / ATTEMPT_LOG
     return replace(scenario, campaign=set_parameters(scenario.campaign, attempt_log=str(path)))
+
+
+def add_concurrent_campaign(scenario: Scenario, random: Random) -> Scenario:
+    """It has the same stages on a smaller survey, so its block numbers are among the main campaign's."""
+    campaign = set_parameters(scenario.campaign, label=CONCURRENT_CAMPAIGN)
+    synthetic = replace(campaign.exposures.synthetic, count=CONCURRENT_EXPOSURE_COUNT)
+    campaign = replace(
+        campaign,
+        name=CONCURRENT_CAMPAIGN,
+        exposures=replace(campaign.exposures, synthetic=synthetic),
+        share=random.choice((0.3, 1.0, 3.0)),
+    )
+    at_s = round(random.uniform(0, LAST_TRIGGER_S), 1)
+    return replace(scenario, campaigns=(FurtherCampaign(campaign, scenario.directory, at_s),))
 
 
 def draw_overloads(seed: int, scenario: Scenario) -> tuple[OverloadFault, ...]:

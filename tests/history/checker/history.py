@@ -7,6 +7,9 @@ from typing import Any, NamedTuple
 
 from tests.history.checker.events import Event
 
+CONCURRENT_CAMPAIGN = "concurrent"
+OUTPUT_KINDS = ("export", "permanent_refusal", "attempt")  # Of the events that belong to one campaign.
+
 
 class Assignment(NamedTuple):
     site: str
@@ -90,8 +93,18 @@ class Fault:
 class History:
     """`calls` are those of the released campaign. Others are `cancelled_calls` or `superseded_calls`."""
 
-    def __init__(self, events: list[Event]) -> None:
-        """`events` are ordered by tick within each machine, and so are all lists here."""
+    def __init__(self, events: list[Event], concurrent_campaign: str | None = None) -> None:
+        """`events` are ordered by tick within each machine, and so are all lists here.
+
+        R26: `concurrent_campaign`, or else the main one, is judged as if the other did not exist.
+        """
+
+        def is_judged(campaign: str | None) -> bool:
+            return (campaign if campaign == CONCURRENT_CAMPAIGN else None) == concurrent_campaign
+
+        events = [
+            item for item in events if item.kind not in OUTPUT_KINDS or is_judged(item.data.get("campaign"))
+        ]
         self.calls: defaultdict[str, list[Call]] = defaultdict(list)  # By method.
         self.exports = [event for event in events if event.kind == "export"]
         self.permanent_refusals = [event for event in events if event.kind == "permanent_refusal"]
@@ -102,7 +115,7 @@ class History:
         settings = next((event.data for event in events if event.kind == "settings"), {})
         self.readable_sites: dict[str, list[str]] = settings.get("readable_sites", {})  # By exposure id.
         self.link_caps = {frozenset(sites): mbit_s for *sites, mbit_s in settings.get("link_caps", ())}
-        calls = _collect_calls(events)
+        calls = [call for call in _collect_calls(events) if not call.campaign or is_judged(call.campaign)]
         self.cancellations = [call for call in calls if call.request.data.get("action") == "cancel"]
         cancelled_campaigns = {call.campaign for call in self.cancellations}
         self.cancelled_calls: list[Call] = []
@@ -149,17 +162,36 @@ def _collect_calls(events: list[Event]) -> list[Call]:
     grants: dict[tuple[str, str, int], list[Event]] = {}  # A rebuilt site's registry repeats lease ids.
     for event in events:
         if event.kind == "grant":
-            grants.setdefault((event.machine, event.data["site"], event.data["lease_ids"][0]), []).append(
-                event
-            )
+            for lease_id in event.data["lease_ids"]:
+                grants.setdefault((event.machine, event.data["site"], lease_id), []).append(event)
     # An open poll may be much older than its leases, so it counts as sent when they were granted.
-    for call in calls.values():
+    parts = [part for call in calls.values() for part in _split_poll(call)]
+    for call in parts:
         request = call.request
         for lease in call.reply.data.get("leases", ()) if call.reply else ():
             for grant in grants.get((request.machine, request.site, lease.get("lease_id")), ()):
                 if request.precedes(grant) and grant.precedes(call.reply):
                     call.request = replace(request, tick=grant.tick, time_s=grant.time_s)
-    return sorted(calls.values(), key=lambda call: (call.request.machine, call.request.tick))
+    return sorted(parts, key=lambda call: (call.request.machine, call.request.tick))
+
+
+def _split_poll(call: Call) -> list[Call]:
+    """A poll and its reply have one part for each running campaign. Return one call for each."""
+    request, reply = call.request.data, call.reply.data if call.reply else {}
+    if "others" not in request and "others" not in reply:
+        return [call]
+    requests = {part["campaign"]: part for part in (request, *request.get("others", ()))}
+    replies = {part["subject"]: part for part in (reply, *reply.get("others", ())) if part.get("subject")}
+    return [
+        Call(
+            replace(
+                call.request, data=request | requests.get(name, {"campaign": name, "succeeded_lease_ids": []})
+            ),
+            call.reply and replace(call.reply, data=replies.get(name, {"leases": []})),
+            call.error,
+        )
+        for name in requests | replies
+    ]
 
 
 def list_completions(call: Call) -> list[Completion]:
