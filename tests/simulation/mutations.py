@@ -7,7 +7,7 @@ from unittest import mock
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.ledger import retention, rules
+from skyledger.ledger import actions, membership, retention, rules
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.protocol.operator import PublishReply
 from skyledger.protocol.storage import Purpose
@@ -17,6 +17,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.replication import describe_block_files
 from skyledger.registry.progress import BlockProgress
 from skyledger.registry.scheduling.balancing import Balancer
+from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.store.client import StoreClient
 from skyledger.worker.preparation import LeasePreparer
 
@@ -27,15 +28,19 @@ _SITE_CAMPAIGN = "skyledger.registry.campaign.SiteCampaign"
 _GET_READABLE_MANIFEST = f"{_SITE_CAMPAIGN}.get_readable_manifest"
 
 _accept_checkpoint = LedgerMachine._accept_checkpoint
+_allows_leases = DispatchMachine._allows_leases
+_apply_site_change = membership.apply_change
 _close_downstream = rules.close_downstream
 _describe_lease = LeasePreparer._describe_lease
 _has_barrier_inputs = SiteCampaign.has_barrier_inputs
 _describe_retention = retention.describe_retention
+_find_prune_refusal = actions._find_prune_refusal
 _get_readable_manifest = SiteCampaign.get_readable_manifest
 _is_held_elsewhere = rules.is_held_elsewhere
 _plan_demand = Balancer.plan_demand
 _read_bytes = frames._read_bytes
 _record_completion = BlockProgress.record_completion
+_revoke_campaign = LedgerMachine._revoke_campaign
 
 
 def _move_unconditionally(campaign, moves):
@@ -157,6 +162,24 @@ def _run_jobs_without_inputs(*arguments):
     return _describe_lease(*arguments)._replace(exclusions={})
 
 
+def _stop_leases_during_any_pause(machine, campaign):
+    return all(_allows_leases(machine, each) for each in machine.campaigns.values())
+
+
+def _revoke_every_open_campaign(machine, campaign):
+    for each in (campaign, *machine.ledger.list_open_campaigns()):
+        _revoke_campaign(machine, each)
+
+
+def _protect_only_latest_sources(ledger, campaign):
+    return _find_prune_refusal(mock.Mock(list_open_campaigns=lambda: [ledger.latest_campaign]), campaign)
+
+
+def _change_only_latest_campaign(ledger, *arguments):
+    with mock.patch.object(ledger, "list_current_campaigns", return_value=[ledger.latest_campaign]):
+        _apply_site_change(ledger, *arguments)
+
+
 MUTATIONS = {
     "no_r2_copies": {
         "skyledger.worker.service.StoreClient": _create_single_copy_client,
@@ -251,6 +274,15 @@ MUTATIONS = {
         "skyledger.ledger.membership._count_dependent_blocks": lambda *_: 0,
     },
     "no_r25_revocation": {"skyledger.ledger.membership._list_open_blocks": lambda *_: []},
+    "no_r26_pause": {
+        "skyledger.registry.scheduling.dispatch.DispatchMachine._allows_leases": _stop_leases_during_any_pause
+    },
+    "no_r26_cancellation": {
+        "skyledger.ledger.machine.LedgerMachine._revoke_campaign": _revoke_every_open_campaign
+    },
+    "no_r26_rebuild": {"skyledger.ledger.membership.apply_change": _change_only_latest_campaign},
+    "no_r26_sources": {"skyledger.ledger.actions._find_prune_refusal": _protect_only_latest_sources},
+    "no_r26_descendants": {"skyledger.ledger.succession._find_conflict": lambda *_: None},
     "no_repair": {"skyledger.registry.leader.receiving.MAX_FETCHES": {Purpose.INPUT: 512, Purpose.REPAIR: 0}},
     "reseal": {
         "skyledger.registry.progress.BlockProgress.record_seal": lambda progress, seal: setattr(

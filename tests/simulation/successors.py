@@ -54,11 +54,11 @@ async def submit_plan(
     site: str = LYRA,
     *,
     asks_workers: bool = True,
+    supersedes: bool | str = True,
     **keys: Any,
 ) -> ReuseEstimate:
     """Supersede the main campaign, if it is open. `keys` are those of the campaign file."""
     client, config = cluster.operators[site], replace(cluster.settings.build_campaign_config(name), **keys)
-    supersedes: bool | str = True
     if cluster.concurrent_settings:
         names = (name for name, item in cluster.monitor.ledger.facts.items() if not item.is_closed)
         supersedes = next((name for name in names if name not in cluster.concurrent_settings), False)

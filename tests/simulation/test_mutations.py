@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from tests.simulation import (
+    test_concurrency,
     test_expected_failures,
     test_fenced_receipts,
     test_graphs,
@@ -108,6 +109,27 @@ CASES = [
         "no_r25_revocation",
         "R25.3",
         test_fenced_receipts.test_site_that_is_rebuilt_before_a_takeover_runs_its_blocks_again,
+    ),
+    (
+        "no_r26_pause",
+        "liveness",
+        test_concurrency.test_campaign_is_accepted_beside_a_paused_one_and_survives_its_cancellation,
+    ),
+    (
+        "no_r26_cancellation",
+        "R26",
+        test_concurrency.test_campaign_is_accepted_beside_a_paused_one_and_survives_its_cancellation,
+    ),
+    ("no_r26_rebuild", "R26", test_concurrency.test_rebuild_revokes_the_sites_blocks_in_every_open_campaign),
+    (
+        "no_r26_sources",
+        "R17.8",
+        test_concurrency.test_source_of_an_older_open_campaign_is_not_pruned_and_gets_no_second_descendant,
+    ),
+    (
+        "no_r26_descendants",
+        "R18.5",
+        test_concurrency.test_source_of_an_older_open_campaign_is_not_pruned_and_gets_no_second_descendant,
     ),
     ("no_repair", "liveness", test_outages.test_two_sites_take_over_on_demand_and_restore_copies),
     ("drain_moves_started_blocks", "P1", test_operations.test_a_drain_repeats_no_job_and_frees_the_site),
