@@ -15,6 +15,7 @@ from skyledger.system.errors import InputError
 from tests.simulation.cluster import POLL_INTERVAL_S, SimulatedCluster
 from tests.simulation.faults import DURATIONS_S
 from tests.simulation.graphs import SURVEY
+from tests.simulation.settings import FIRST_CONCURRENT_SEED
 
 logger = logging.getLogger(__name__)
 
@@ -48,10 +49,11 @@ class RandomOperator:
             self._exclude_jobs,
             self._update_pipeline,
         )
+        weights = (2, 1, 4, 2, 1, 1)
+        if self._cluster.settings.seed >= FIRST_CONCURRENT_SEED:
+            operations, weights = (*operations, self._set_readable, self._prioritize_shards), (*weights, 4, 2)
         async with asyncio.TaskGroup() as tasks:
-            for operation in self._random.choices(
-                operations, (2, 1, 4, 2, 1, 1), k=self._random.randint(1, 5)
-            ):
+            for operation in self._random.choices(operations, weights, k=self._random.randint(1, 5)):
                 await asyncio.sleep(self._random.uniform(0, window_s / 4))
                 tasks.create_task(
                     operation(
@@ -84,6 +86,7 @@ class RandomOperator:
             await asyncio.sleep(4 * POLL_INTERVAL_S)
             if self._cluster.campaign.is_paused:
                 await self._attempt_action(control.Resume())
+            await self._restore_readability()
             for site in list(self._cluster.surviving_sites):
                 modes = self._cluster.monitor.control.modes
                 # R6: after the loss of a site, acceptance may need the fenced one's receipts.
@@ -92,6 +95,24 @@ class RandomOperator:
                     await self._attempt_action(control.ResumeSite(site), site)
                 if (leader := self._cluster.find_leader(site)) and leader.node.registry.is_paused:
                     await self._attempt_site_pause(site, is_paused=False)
+
+    async def _restore_readability(self) -> None:
+        all_sites, actions = self._cluster.settings.sites, self._cluster.campaign.actions
+        changes = (record.action for record in actions if isinstance(record.action, control.SetReadable))
+        for planned_sites, sites in {item.planned_sites: item.sites for item in changes}.items():
+            if sites != all_sites:
+                await self._attempt_action(control.SetReadable(planned_sites, all_sites))
+
+    async def _set_readable(self, site: str, duration_s: float) -> None:
+        """The images stay readable in fact, so every started block finishes where it is."""
+        planned_sites = self._random.choice(self._cluster.plan.graph.site_sets or [()])
+        sites = self._random.sample(self._cluster.settings.sites, self._random.choice((1, 2)))
+        await self._attempt_action(control.SetReadable(planned_sites, tuple(sorted(sites))), site)
+        await asyncio.sleep(duration_s)
+
+    async def _prioritize_shards(self, site: str, _duration_s: float) -> None:
+        shards = BitMap(self._random.choices(range(self._cluster.plan.graph.shard_count), k=2))
+        await self._attempt_action(control.Prioritize((0.0, 0.0, 1.0), shards.serialize()), site)
 
     async def _pause_campaign(self, site: str, duration_s: float) -> None:
         await self._attempt_action(control.Pause(), site)

@@ -23,7 +23,7 @@ from tests.simulation.operations import RandomOperator
 from tests.simulation.overload import Bottleneck, Overload, PowerLoss, run_overload
 from tests.simulation.pipeline import build_conflicting_columns
 from tests.simulation.read_faults import ReadFaults
-from tests.simulation.settings import SITES, Settings, StageGraph
+from tests.simulation.settings import FIRST_CONCURRENT_SEED, SITES, Settings, StageGraph
 from tests.simulation.successors import RandomSuccession
 from tests.simulation.suspensions import inject_suspensions, run_random_restore
 
@@ -46,7 +46,6 @@ SITE_COUNTS = (3, 3, 3, 4, 5)
 STAGE_NAMES = (("image", "patch"), ("calibrate", "measure"), ("patch", "image"))
 FIRST_GRAPH_SEED = 2_000_000  # From this seed, the pipeline is a random or a named `Graph`.
 FIRST_GRAPH_SUCCESSOR_SEED = 3_000_000  # From this seed, graphs have successors too.
-FIRST_CONCURRENT_SEED = 5_000_000  # From this seed, other campaigns may be open beside the main one.
 CONCURRENCY_RATE = 0.35
 GRAPH_SITE_COUNTS = (3,) * 8 + (4, 4, 4, 5)
 LIFE_CYCLE_SEEDS = (3, 6, 10)  # By `seed % 16`.

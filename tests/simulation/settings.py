@@ -29,6 +29,8 @@ ONLY_LYRA = (1, 0, 0)  # A value of `Settings.shares`.
 SKY = SkyConfig(patch_order=6, shard_order=5, shard_jobs=1000)
 SMALL_EXPOSURE_COUNT = 24
 MAX_EXPOSURES_PER_DEGREE = 32
+# From this seed, other campaigns may be open beside the main one, and operators have further actions.
+FIRST_CONCURRENT_SEED = 5_000_000
 
 # Small enough that a tiny campaign compacts, relocates, scrubs and sweeps. Protocol timeouts are unchanged.
 RAFT_LIMITS = Limits(batch_bytes=2048, window_bytes=32 << 10, cache_bytes=8 << 10, segment_bytes=8 << 10)
