@@ -231,3 +231,23 @@ def _draw_inputs(random: Random, graph: Graph) -> Graph:
                 f"{source.name}.{name}" for name in random.choices(outputs, k=random.choice((1, 1, 2)))
             ]
     return Graph((*stages, replace(reader, inputs=tuple(dict.fromkeys(inputs)))))
+
+
+def redraw_read_outputs(random: Random, graph: Graph) -> Graph:
+    """Replace each unpublished input by any output of its stage that is no table. No phase changes."""
+
+    def draw_input(name: str) -> str:
+        source_name, _, output = name.partition(".")
+        source = graph.get_original(source_name)
+        outputs = source.unpublished + (source.publish if source.name == source_name else ())
+        is_drawn = output in source.unpublished
+        return (
+            f"{source_name}.{random.choice([each for each in outputs if each != CATALOG])}"
+            if is_drawn
+            else name
+        )
+
+    stages = (
+        replace(each, inputs=tuple(dict.fromkeys(map(draw_input, each.inputs)))) for each in graph.stages
+    )
+    return Graph(tuple(stages))

@@ -6,6 +6,7 @@ import itertools
 from collections.abc import Awaitable
 from dataclasses import replace
 from random import Random
+from unittest import mock
 
 from skyledger.config.campaign import Policy
 from skyledger.protocol.records import MoveReason
@@ -174,7 +175,10 @@ def has_concurrent_campaigns(settings: Settings) -> bool:
 def run_seed(seed: int) -> SimulatedCluster:
     try:
         settings = draw_settings(seed)
-        return run_cluster(_run_campaigns if has_concurrent_campaigns(settings) else _run_campaign, settings)
+        with mock.patch("skyledger.pipeline.loader.verify_code"):  # No plan has the digests of its code.
+            return run_cluster(
+                _run_campaigns if has_concurrent_campaigns(settings) else _run_campaign, settings
+            )
     except Exception as error:
         error.add_note(f"Replay seed {seed}: python -m tests.simulation.run --seeds {seed} --log-level INFO")
         raise

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 from collections.abc import Collection
 from random import Random
@@ -20,19 +21,24 @@ from skyledger.protocol import control
 from skyledger.release.source_software import add_source_software
 from skyledger.system.errors import InputError
 from tests.simulation.cluster import CAMPAIGN, POLL_INTERVAL_S, SimulatedCluster
-from tests.simulation.settings import LYRA, SKY, build_small_plan
+from tests.simulation.graphs import Graph, redraw_read_outputs
+from tests.simulation.settings import FIRST_CONCURRENT_SEED, LYRA, SKY, build_small_plan
 
 logger = logging.getLogger(__name__)
 
 
 def build_variant_plan(
-    cluster: SimulatedCluster, omitted: Collection[int] = (), image_code: str = "a", patch_code: str = "a"
+    cluster: SimulatedCluster,
+    omitted: Collection[int] = (),
+    image_code: str = "a",
+    patch_code: str = "a",
+    graph: Graph | None = None,
 ) -> Plan:
     """Return the plan without the exposures at the indexes `omitted`, and with these stage digests.
 
     `image_code` is the first stage's. `patch_code` is that of one later stage, which the seed selects.
     """
-    base = build_small_plan(cluster.settings.plan_seed, stage_graph=cluster.settings.stage_graph)
+    base = build_small_plan(cluster.settings.plan_seed, stage_graph=graph or cluster.settings.stage_graph)
     first, *others = (stage.name for stage in base.graph.stages if not stage.repeats)
     codes = {first: image_code, others[cluster.settings.seed // 32 % len(others)]: patch_code}
     pipeline = base.pipeline.replace_stages(
@@ -78,6 +84,8 @@ class RandomSuccession:
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster
         self._random = Random(f"succession-{cluster.settings.seed}")
+        # Otherwise the plans are as an earlier build submitted them.
+        self._has_records = cluster.settings.seed >= FIRST_CONCURRENT_SEED and self._random.random() < 0.8
 
     async def submit_chain(self, window_s: float) -> None:
         """Return once the last campaign, which is `CAMPAIGN`, is submitted."""
@@ -112,7 +120,10 @@ class RandomSuccession:
         omitted = random.sample(range(24), random.choice((0, 1, 1, 6)))
         if len(omitted) > 1:  # Whole shards then disappear, which renumbers the blocks.
             omitted = build_small_plan(cluster.settings.plan_seed).exposures.ra.argsort()[: len(omitted)]
-        plan = build_variant_plan(cluster, omitted, random.choice("aaaaaaab"), random.choice("aaab"))
+        codes = random.choice("aaaaaaab"), random.choice("aaab")
+        plan = build_variant_plan(cluster, omitted, *codes, self._draw_graph(name))
+        if self._has_records:
+            plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=5))
         policy = replace(cluster.settings.policy, keep_intermediates=keeps_intermediates)
         while name not in (facts := cluster.monitor.ledger.facts):
             sources = [
@@ -130,6 +141,12 @@ class RandomSuccession:
                 logger.info("submitting %s failed: %s", name, error)
                 await asyncio.sleep(POLL_INTERVAL_S)
         cluster.plan = plan
+
+    def _draw_graph(self, name: str) -> Graph | None:
+        """An ancestor may read other outputs, so that its successor has to repack what it reuses."""
+        if not self._has_records or name == CAMPAIGN or self._random.random() < 0.3:
+            return None
+        return redraw_read_outputs(self._random, self._cluster.settings.stage_graph)
 
     async def _attempt_action(self, campaign: str, action: control.Action) -> None:
         site = self._random.choice(self._cluster.surviving_sites)

@@ -160,6 +160,9 @@ class RegistryChecker:
         else:
             check_rule("R17.2", file.campaign in view.list_sources(), "%s is not of a source", file)
         self.entry_counts["reused completion"] += 1
+        self.entry_counts["repacked completion"] += file.campaign != completion.campaign and bool(
+            decode_rows(completion.rows).records
+        )
         self.entry_counts["copied pack"] += len(completion.reused.copies)
         names = [f"{name}_sha256" for name in _list_outputs(view.spec, completion.block)]
         rows = self._files.get_manifest(file).read_columns(names).to_pylist()
