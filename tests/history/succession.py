@@ -86,6 +86,7 @@ class ReuseRun(SuccessionRun):
         while await self._draw_runner().run_command("submit", self._first_path, *options):
             pass
         await self._draw_runner().run_action("campaign", "prune", SUPERSEDED_CAMPAIGN)  # It must be refused.
+        await self._draw_runner().run_command("submit", self._second_path)  # So must a second descendant.
         await super()._publish_release()
         await self._record_source_blocks()
         while await self._draw_runner().run_action("campaign", "prune", SUPERSEDED_CAMPAIGN):

@@ -32,7 +32,7 @@ def check_cancelled_releases(history: History, _release: Release) -> Iterator[st
 
 
 def check_campaign_order(history: History, _release: Release) -> Iterator[str]:
-    """The next campaign is refused until somebody has sent a cancellation."""
+    """R18.5: only a second descendant is submitted before a cancellation is sent, and it must be refused."""
     for call, _ in history.list_replies("campaign.submit"):
         if history.cancellations and all(call.reply.precedes(item.request) for item in history.cancellations):
             yield f"{call} succeeded while another campaign was running"

@@ -98,7 +98,7 @@ def _follows_last_acceptance(history: History, call: Call) -> bool:
 
 def _awaits_cancellation(history: History, submission: Call) -> bool:
     return may_precede_cancellation(history, submission.request) and any(
-        f"{call.campaign!r} is not yet published or cancelled" in submission.error.data["message"]
+        f"{call.campaign!r} also descends from" in submission.error.data["message"]
         for call in history.cancellations
     )
 
