@@ -11,6 +11,7 @@ from pathlib import Path
 # Percentages of the slots. The first three sites vote.
 SITES = {f"site{index}": share for index, share in enumerate((30, 18, 14, 10, 8, 6, 5, 4, 3, 2))}
 ADDED_SITE, RETIRED_SITE, FAILING_SITES = "site5", "site7", ("site4", "site6")
+ADDED_ROUND_TRIPS_MS = (0, 60, 130, 0, 20, 40, 90, 110, 150, 170)  # Pairs are 20 to 340 ms apart.
 SLOTS_PER_WORKER = 10
 JOB_SECONDS = 4.0
 SETTLING_S = 10.0
@@ -51,13 +52,17 @@ def write_scenario(directory: Path, scale: float) -> Path:
     directory.mkdir(parents=True, exist_ok=True)
     text = format_campaign("main", 10, round(700 * scale), 10, 14, "patch_order = 8\nshard_jobs = 800")
     workers = ", ".join(f"{site} = {2 * value}" for site, value in SITES.items())
+    distances = ", ".join(
+        f"{site} = {value}" for site, value in zip(SITES, ADDED_ROUND_TRIPS_MS, strict=True)
+    )
     text += f"""
 [testbed]
 workers = {{ {workers} }}
 workers_per_process = 60
 slots_per_worker = {SLOTS_PER_WORKER}
 store_nodes = 2
-round_trip_ms = 150
+round_trip_ms = 20
+added_round_trip_ms = {{ {distances} }}
 timeout_s = {1500 * scale}
 """
     further = [(f"small{index}", 1, 14, 20 + 2 * index) for index in range(10)] + [("urgent", 20, 100, 70)]

@@ -6,12 +6,13 @@ from msgspec.structs import replace
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.ledger.retention import build_retention_update
 from skyledger.ledger.succession import MAX_OPEN_CAMPAIGNS
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol import control
 from skyledger.protocol.control import AuditRecord, CommitAction
 from skyledger.protocol.ledger import ChangeSite, CreateCampaign, Proposal, Succession
 from skyledger.specs.reuse import ReuseSource, ReuseSpec
 from skyledger.system.version import get_max_cluster_version
-from tests.ledger.fixtures import CAMPAIGN, I0, LYRA, NORTHMOOR, LedgerHarness, build_seal, build_spec
+from tests.ledger.fixtures import CAMPAIGN, GRAPH, I0, LYRA, NORTHMOOR, LedgerHarness, build_seal, build_spec
 
 
 class SharedLedger(LedgerHarness):
@@ -99,9 +100,11 @@ def test_default_is_the_newest_open_campaign_and_then_the_one_that_closed_last()
         assert ledger.ledger.latest_campaign.name == restored.ledger.latest_campaign.name == CAMPAIGN
 
 
-def test_later_campaign_does_not_change_the_fence_timeout():
-    ledger = SharedLedger(fence_after_s=600.0)
-    ledger.create_campaign("trial", fence_after_s=1.0)
+def test_small_campaigns_do_not_change_the_fence_timeout():
+    ledger = SharedLedger(fence_after_s=1.0)
+    graph = BlockGraph(GRAPH.shard_centers, [4, 4, 900, 900, 20], GRAPH.readers)
+    ledger.create_campaign("main", graph=graph, fence_after_s=600.0)
+    ledger.create_campaign("trial", fence_after_s=9000.0)
     assert ledger.ledger.fence_after_s == 600.0
 
 

@@ -2,12 +2,15 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from skyledger.plan.builder import assemble_plan
 from skyledger.protocol.control import Cancel, Pause, SetShare
+from skyledger.protocol.resources import Resources
+from skyledger.worker.service import run_worker
 from skyledger.worker.slots import SlotPool
 from tests.simulation.cluster import CAMPAIGN, run_cluster
 from tests.simulation.settings import LYRA, SKY, Settings
@@ -113,3 +116,29 @@ def test_campaign_that_workers_cannot_load_holds_no_slot(run_site):
         assert +await site.measure_running_jobs(1.0, 5.0) == pytest.approx({CAMPAIGN: 8}, rel=0.1)
 
     run_site(submit_broken_campaign, 2, 4, 1.0)
+
+
+def test_waiting_for_the_long_jobs_of_another_campaign_is_no_stall(run_site):
+    async def submit_trial(site):
+        await site.submit_campaign(CAMPAIGN, 1.0)
+        await asyncio.sleep(3)
+        await site.submit_campaign("trial", 1.0)
+        await asyncio.sleep(20)
+        assert not (await site.client.get_status("trial")).problems
+        assert await site.measure_running_jobs(30.0, 5.0) == pytest.approx({CAMPAIGN: 1, "trial": 1})
+
+    run_site(submit_trial, 2, 1, 40.0, exposure_count=24)
+
+
+def test_job_that_needs_a_whole_worker_gets_its_share_beside_small_jobs(run_site):
+    async def submit_large_jobs(site):
+        await site.submit_campaign(CAMPAIGN, 1.0)
+        await site.submit_campaign("trial", 1.0, cores=4)
+        counts = await site.measure_running_jobs(5.0, 20.0)
+        assert counts == pytest.approx({CAMPAIGN: 8, "trial": 2}, rel=0.2)
+
+    def run_sized_worker(*arguments, **options):
+        return run_worker(*arguments, **options | {"resources": Resources(cores=4)})
+
+    with mock.patch("tests.simulation.hosts.run_worker", run_sized_worker):
+        run_site(submit_large_jobs, 4, 4, 1.0)

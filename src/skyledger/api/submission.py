@@ -92,12 +92,12 @@ class Submission:
     async def _compare_fence_timeouts(self, client: OperatorClient) -> None:
         """The campaign exists by now, so a failure must not fail the command."""
         with contextlib.suppress(RpcError):
-            listings = (item for item in await client.list_campaigns() if item.state not in CLOSED_STATES)
-            oldest = next(listings, None)
-            if oldest and oldest.fence_after_s != self._config.policy.fence_after_s:
+            listings = [item for item in await client.list_campaigns() if item.state not in CLOSED_STATES]
+            if len({item.fence_after_s for item in listings}) > 1:
+                largest = max(listings, key=lambda item: item.total_job_count)
                 self._report_message(
-                    f"warning: while campaign {oldest.name} is open, silent sites are fenced after its "
-                    f"policy.fence_after_s = {oldest.fence_after_s:g}, and not after this campaign's"
+                    "warning: the open campaigns differ in policy.fence_after_s; all use that of the "
+                    f"largest, {largest.name}, which is {largest.fence_after_s:g}"
                 )
 
     async def _check_same_campaign(self, client: OperatorClient) -> None:

@@ -156,9 +156,14 @@ class TestbedConfig(Section, frozen=True):
     registry_nodes: Literal[3, 5] = 3
     store_nodes: Annotated[int, Meta(ge=MIN_PACK_COPIES, le=64)] = 3
     round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 150.0
+    # By site: what it adds to the round trip of each of its links.
+    added_round_trip_ms: dict[str, Annotated[float, Meta(ge=0, le=10_000)]] = {}
     link_mbit_s: Bandwidth = 1000.0
     timeout_s: PositiveSeconds = 600.0
     storage: dict[str, str] = {}  # By site: "local", "shared" or an s3:// URL.
+
+    def compute_round_trip_ms(self, sites: tuple[str, str]) -> float:
+        return self.round_trip_ms + sum(self.added_round_trip_ms.get(site, 0.0) for site in sites)
 
     def count_nodes(self, site: str, role: Role) -> int:
         if role == Role.WORKER:
@@ -205,6 +210,8 @@ class Scenario(Section, frozen=True):
                     f"testbed.workers.{site} needs over {MAX_WORKER_PROCESSES} processes; "
                     "raise workers_per_process"
                 )
+        for site in self.testbed.added_round_trip_ms:
+            self._check_site("testbed.added_round_trip_ms", site)
         for site, storage in self.testbed.storage.items():
             self._check_site("testbed.storage", site)
             if storage not in ("local", "shared") and not _is_s3_url(storage):

@@ -54,6 +54,7 @@ class Campaign:
         self.spec = spec
         self.name = spec.name
         self.graph = spec.graph
+        self.job_count = sum(spec.graph.job_counts)
         self.phases = list_phases(spec.graph)
         self.survey_blocks = BitMap(
             spec.graph.stage_blocks[stage.name].start

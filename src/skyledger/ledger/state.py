@@ -33,8 +33,9 @@ class Ledger:
 
     @property
     def fence_after_s(self) -> float:
-        """R26: the cluster has one timeout, which a later campaign cannot change."""
-        return next((item.spec.policy.fence_after_s for item in self.list_current_campaigns()), math.inf)
+        """R26: the cluster has one timeout. It is the largest campaign's, so that no trial changes it."""
+        largest = max(self.list_current_campaigns(), key=lambda item: item.job_count, default=None)
+        return largest.spec.policy.fence_after_s if largest else math.inf
 
     def list_open_campaigns(self) -> list[Campaign]:
         """Return them oldest first."""

@@ -249,7 +249,7 @@ class CampaignListing(msgspec.Struct, kw_only=True):
     state: CampaignState
     is_pruned: bool
     share: float = 1.0
-    fence_after_s: float = 0.0  # That of the oldest open campaign holds for all.
+    fence_after_s: float = 0.0  # That of the largest open campaign holds for all.
     total_job_count: int
     accepted_job_count: int
     reused_job_count: int

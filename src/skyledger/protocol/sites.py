@@ -75,6 +75,7 @@ class Activity(Message, frozen=True):
     seal: PendingBlock | None = None
     checkpoint: PendingBlock | None = None
     has_deferred_jobs: bool = False  # They wait for `policy.exclude_after_s`, which is no stall.
+    awaits_slots: bool = False  # Other campaigns' jobs occupy them, and report any stall themselves.
 
 
 class SiteReport(Message, frozen=True):

@@ -143,7 +143,7 @@ class StallDetector:
         if leases:  # Only the first lease restarts the timeout, or a livelock would look like progress.
             self._leased_progress = progress
         problem = _explain_idleness(status, activities)
-        if any(activity.has_deferred_jobs for activity in activities.values()):
+        if any(activity.has_deferred_jobs or activity.awaits_slots for activity in activities.values()):
             return
         if not any(map(_is_long_job, leases)):
             yield _Condition(("idle", progress, self._leased_progress == progress), STALL_TIMEOUT_S, problem)

@@ -47,7 +47,7 @@ class CampaignRun:
             try:
                 await self._testbed.operators[site].submit_campaign(config, plan)
             except RpcError as error:
-                await retries.handle_failure(f"the submission of {self.name}", error)
+                await retries.handle_failure(f"submission of {self.name}", error)
             else:
                 logger.info("submitted campaign %s with %d jobs", self.name, sum(plan.graph.job_counts))
                 return

@@ -155,7 +155,7 @@ async def open_testbed(
         group = await stack.enter_async_context(open_process_group(paths.logs))
         for proxy in cluster.proxies:
             is_local = proxy.sites[0] == proxy.sites[1]
-            round_trip_ms = 0 if is_local else scenario.testbed.round_trip_ms
+            round_trip_ms = 0 if is_local else scenario.testbed.compute_round_trip_ms(proxy.sites)
             mbit_s = LOCAL_LINK_MBIT_S if is_local else scenario.testbed.link_mbit_s
             link = open_link(group, cluster, proxy, round_trip_ms=round_trip_ms, mbit_s=mbit_s)
             testbed.links.append(await stack.enter_async_context(link))

@@ -78,6 +78,7 @@ class CampaignReporter:
                 seal=self._sealer.get_oldest_block(campaign.name),
                 checkpoint=self._checkpointer.find_waiting_block(campaign),
                 has_deferred_jobs=ExhaustedState.DEFERRED in exhausted,
+                awaits_slots=self._dispatcher.awaits_slots,
             ),
             refused_workers=scheduler.list_refused_workers() if scheduler else (),
             refused_job_count=campaign.state.refused_job_count,

@@ -79,6 +79,9 @@ class Dispatcher:
     def is_site_paused(self) -> bool:
         return self._context.machine.is_paused
 
+    def count_quota_slots(self) -> int:
+        return sum(item.leases.quota_slot_count for item in self._machine.campaigns.values())
+
     def get_departure_time(self) -> float:
         """Return when the workers last fell to their present number."""
         return self._departure_times.get(self.workers.evidence.worker_count, -math.inf)
@@ -262,6 +265,14 @@ class CampaignDispatcher:
     def knows_all_leases(self) -> bool:
         """A new campaign's table gets the workers in several steps."""
         return self.site.knows_all_leases and len(self.leases.workers) == len(self.site.workers.workers)
+
+    @property
+    def awaits_slots(self) -> bool:
+        """Whether it has runnable jobs and no slot, because other campaigns have them all."""
+        leases, scheduler = self.leases, self.scheduler
+        if scheduler is None or leases.slot_limit is None or leases.quota_slot_count:
+            return False
+        return 0 < leases.total_slot_count <= self.site.count_quota_slots() and scheduler.can_lease()
 
     @property
     def is_paused(self) -> bool:

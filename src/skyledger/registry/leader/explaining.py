@@ -162,7 +162,10 @@ class JobExplainer:
             return "queued", f"{detail}, and the stores of {site} have little free space"
         if scheduler.queue.is_throttled and block not in scheduler.queue.unleased:
             return "queued", f"{detail}, and {site} has reached policy.max_unaccepted_jobs"
-        return "queued", f"{detail}, on {scheduler.leases.slot_count:,} slot(s)"
+        share = (
+            "" if scheduler.leases.slot_limit is None else ", the campaign's share once other jobs have ended"
+        )
+        return "queued", f"{detail}, on {scheduler.leases.slot_count:,} slot(s){share}"
 
     def _describe_silence(self, site: str) -> str | None:
         age_s = self.reporter.collect_reports()[site].age_s

@@ -48,7 +48,7 @@ def limit_quota(campaign: CampaignDispatch, worker: WorkerState, max_slot_count:
 class SlotShares:
     def __init__(self) -> None:
         self._targets = defaultdict[str, float](float)  # By campaign: the slots that it may take from others.
-        # What makes a fraction of a slot hold on average. It is at most one slot either way.
+        # Decides whether a fraction of a slot is rounded up or down, so that it holds on average.
         self._credits = defaultdict[str, float](float)
         self._updated_at: float | None = None
 
@@ -66,9 +66,11 @@ class SlotShares:
         for item in campaigns:
             name, used_count = item.name, item.leases.quota_slot_count
             fair_count = divide_slots(slot_count, shares, demands | {name: math.inf})[name]
+            fair_count = round(fair_count, 6)  # A whole number must not get another floor or ceiling.
             credit = previous[name] + (fair_count - used_count) * elapsed_s / CREDIT_TIME_S
             self._credits[name] = min(max(credit, -1.0), 1.0)
-            self._targets[name] = fair_count + self._credits[name]
+            target = fair_count + self._credits[name]
+            self._targets[name] = min(max(target, math.floor(fair_count)), math.ceil(fair_count))
             item.leases.slot_limit = max(round(fair_count), 1)
 
     def grant_leases(
