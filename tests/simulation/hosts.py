@@ -178,7 +178,7 @@ class RegistryHost(Host):
         self.node: RegistryNode | None = None
         self.entry_slowdown = 1.0  # The factor on the CPU time of each registry entry.
         self._monitor = monitor
-        initialize_registry(self.disk, has_ledger=self.site in fabric.cluster.voting_sites)
+        initialize_registry(self.disk, has_ledger=fabric.cluster.is_ledger_member(name))
 
     @property
     def is_voter(self) -> bool:

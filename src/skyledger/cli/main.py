@@ -64,6 +64,7 @@ COMMANDS = {
     "cluster backup": "cluster_backup:back_up_machine",
     "cluster restore": "cluster_backup:restore_machine",
     "cluster check": "cluster_check:run_check",
+    "cluster resize-registry": "cluster_resize:resize_registry",
     "cluster replace-node": "cluster_replace:replace_node",
     "node registry": "node:serve_registry",
     "node store": "node:serve_store",

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from skyledger.client.operator import LEADER_TIMEOUT_S, NODE_TIMEOUT_S, OperatorClient, get_operator_name
-from skyledger.config.cluster import Role
+from skyledger.config.cluster import Role, interleave_nodes
 from skyledger.config.redaction import redact_job_text
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
@@ -70,9 +70,8 @@ class SiteChanger:
         self._reason = reason
         self._is_dry_run = is_dry_run
         voting_sites = sorted(self._cluster.voting_sites, key=site.__eq__)
-        self._ledger = LeaderClient(
-            client.network, self._cluster.interleave_nodes(voting_sites, Role.REGISTRY)
-        )
+        members = self._cluster.ledger_members
+        self._ledger = LeaderClient(client.network, interleave_nodes(members[each] for each in voting_sites))
 
     async def read_modes(self) -> SiteModes:
         return await self._call_ledger(READ_SITE_MODES, None)

@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -78,6 +78,7 @@ class SiteConfig(Section, frozen=True, omit_defaults=True):
     storage: str | None = None  # A file:// or s3:// URL. Default: the stores' own disks.
     # 0 forms with the cluster. `site add` and `site rebuild` raise it (R25).
     incarnation: Annotated[int, msgspec.Meta(ge=0, le=MAX_SITE_INCARNATION)] = 0
+    initial_registry_count: Literal[3] | None = None  # Set by `cluster resize-registry`.
 
     @property
     def uses_s3(self) -> bool:
@@ -144,16 +145,23 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     def list_registry_nodes(self, sites: Iterable[str]) -> list[str]:
         return [node for site in sites for node in self.list_nodes(site, Role.REGISTRY)]
 
+    def list_initial_registry_nodes(self, site: str) -> list[str]:
+        return self.list_nodes(site, Role.REGISTRY)[: self.sites[site].initial_registry_count]
+
+    @cached_property
+    def ledger_members(self) -> dict[str, list[str]]:
+        """By voting site. R25: the nodes that a registry gained later have no replica."""
+        return {site: self.list_initial_registry_nodes(site) for site in self.voting_sites}
+
+    def is_ledger_member(self, name: str) -> bool:
+        return name in self.ledger_members.get(self.nodes[name].site, ())
+
     def list_ledger_nodes(self, site: str) -> list[str]:
         """Return the ledger's members in the order in which `site` should try them."""
-        if site in self.voting_sites:
-            return self.list_registry_nodes(dict.fromkeys([site, *self.voting_sites]))
-        return self.interleave_nodes(self.voting_sites, Role.REGISTRY)
-
-    def interleave_nodes(self, sites: Iterable[str], role: Role) -> list[str]:
-        """Alternate between `sites`, so that a caller who tries the nodes in turn soon leaves a dark one."""
-        rows = itertools.zip_longest(*(self.list_nodes(site, role) for site in sites))
-        return [node for row in rows for node in row if node]
+        members = self.ledger_members
+        if site in members:
+            return [node for each in dict.fromkeys([site, *members]) for node in members[each]]
+        return interleave_nodes(members.values())
 
     def list_sites(self, first_site: str) -> list[str]:
         return list(dict.fromkeys([first_site, *self.sites]))
@@ -193,6 +201,8 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
         shared: list[object] = [self.nodes, {site: self.get_pack_copies(site) for site in self.sites}]
         if len(self.voting_sites) < len(self.sites):
             shared.append(sorted(self.voting_sites))
+        if resized_sites := [site for site, config in self.sites.items() if config.initial_registry_count]:
+            shared.append({"resized": sorted(resized_sites)})
         return hashlib.sha256(msgspec.json.encode(shared, order="sorted")).hexdigest()
 
     def find_proxy(self, site: str, peer_site: str) -> ProxyConfig | None:
@@ -201,6 +211,11 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     def check_site(self, site: str) -> None:
         if site not in self.sites:
             raise InputError(f"unknown site {site!r}; the cluster file has {', '.join(self.sites)}")
+
+
+def interleave_nodes(nodes_by_site: Iterable[list[str]]) -> list[str]:
+    """Alternate between the sites, so that a caller who tries the nodes in turn soon leaves a dark one."""
+    return [node for row in itertools.zip_longest(*nodes_by_site) for node in row if node]
 
 
 def load_cluster(path: str | Path) -> ClusterConfig:
@@ -259,6 +274,8 @@ def _validate_sites(cluster: ClusterConfig) -> None:
             raise ValueError(f"{key}: {SITE_NAME_RULE}")
         if len(config.registry) not in REGISTRY_NODE_COUNTS:
             raise ValueError(f"{key}.registry: expected 3 or 5 addresses, got {len(config.registry)}")
+        if config.initial_registry_count == len(config.registry):
+            raise ValueError(f"{key}.initial_registry_count: remove it, or list 5 registry addresses")
         if store_count < MIN_PACK_COPIES:
             raise ValueError(f"{key}.stores: expected {MIN_PACK_COPIES} or more addresses, got {store_count}")
         for peer_site in config.link_mbit_s if isinstance(config.link_mbit_s, dict) else ():

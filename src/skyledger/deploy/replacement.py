@@ -24,15 +24,19 @@ PROBE_TIMEOUT_S = 5.0
 def validate_replacement(cluster: ClusterConfig, name: str, address: str | None) -> None:
     if name not in cluster.nodes:
         raise InputError(f"the cluster file has no node {name!r}; its first is {next(iter(cluster.nodes))!r}")
-    if address is None:
-        return
+    if address is not None:
+        validate_new_address(cluster, "--address", address, name)
+
+
+def validate_new_address(cluster: ClusterConfig, option: str, address: str, name: str | None = None) -> None:
+    """Require that no node but `name` has `address`."""
     try:
-        validate_address("--address", address)
+        validate_address(option, address)
     except ValueError as error:
         raise InputError(str(error)) from error
     for node in cluster.nodes.values():
         if node.name != name and (node.host, node.port) == split_address(address):
-            raise InputError(f"--address: {address!r} is already used by {node.name}")
+            raise InputError(f"{option}: {address!r} is already used by {node.name}")
 
 
 async def find_running_replacement(

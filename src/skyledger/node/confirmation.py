@@ -18,7 +18,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from skyledger.config.cluster import ClusterConfig, Role
+from skyledger.config.cluster import ClusterConfig
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.net.validation import NONCE_TOKEN_PREFIX, are_tokens_conflicting
 from skyledger.node.discovery import CALL_TIMEOUT_S, build_ledger_membership, is_ledger_quorum
@@ -217,11 +217,11 @@ class DirectoryConfirmation:
             return True
         name = self._get_stamp().node
         holders = {node for node in holders if not _is_contradicted(replies[node].log, name, self._log)}
-        sites = (self._cluster.list_nodes(site, Role.REGISTRY) for site in self._cluster.voting_sites)
+        sites = self._cluster.ledger_members.values()
         return any(2 * len(holders.intersection(nodes)) > len(nodes) for nodes in sites)
 
     async def _poll_nodes(self) -> dict[str, LedgerNonces]:
-        nodes = self._cluster.list_registry_nodes(self._cluster.voting_sites)
+        nodes = [node for members in self._cluster.ledger_members.values() for node in members]
         results = await asyncio.gather(*map(self._fetch_nonces, nodes))
         return {node: reply for node, reply in zip(nodes, results, strict=True) if reply}
 

@@ -32,7 +32,7 @@ class TokenConflictError(ForeignClusterError):
 
 
 def build_ledger_membership(cluster: ClusterConfig) -> Membership:
-    return Membership({site: cluster.list_nodes(site, Role.REGISTRY) for site in cluster.voting_sites})
+    return Membership(cluster.ledger_members)
 
 
 def is_ledger_quorum(cluster: ClusterConfig, nodes: Iterable[str]) -> bool:
@@ -48,10 +48,10 @@ class Discovery:
     def find_majority_stamp(self, site: str) -> Stamp | None:
         """Return the stamp of one of f+1 started nodes of `site` that agree, whatever their Raft status."""
         counts: Counter[tuple[str, int]] = Counter()
-        for report in map(self.reports.get, self._cluster.list_nodes(site, Role.REGISTRY)):
+        for report in map(self.reports.get, nodes := self._cluster.list_nodes(site, Role.REGISTRY)):
             if report and report.state == FormationState.STARTED and (stamp := report.stamp).membership:
                 counts[key := (stamp.cluster_id, stamp.site_incarnation)] += 1
-                if 2 * counts[key] > len(stamp.membership.get(site, ())):
+                if 2 * counts[key] > max(len(nodes), len(stamp.membership.get(site, ()))):
                     return stamp
         return None
 

@@ -1,4 +1,4 @@
-"""A registry node: one member of its site's Raft group, and at a voting site one of the ledger's."""
+"""A registry node: one member of its site's Raft group, and at a voting site usually one of the ledger's."""
 
 import asyncio
 import logging
@@ -89,15 +89,16 @@ class RegistryNode:
             sites={site: cluster.list_nodes(site, Role.REGISTRY)},
             state_machine=self.registry,
             timing=REGISTRY_TIMING,
+            generation=1 if cluster.sites[site].initial_registry_count else 0,
             **host,
         )
         self.ledger_group: RaftGroup[Decision] | None = None  # R25: `ledger` stays empty without it.
         self._ledger_server: LedgerServer | None = None
-        if site in cluster.voting_sites:
+        if cluster.is_ledger_member(name):
             self.ledger_group = RaftGroup(
                 name=LEDGER_GROUP,
                 node=name,
-                sites={each: cluster.list_nodes(each, Role.REGISTRY) for each in cluster.voting_sites},
+                sites=cluster.ledger_members,
                 state_machine=self.ledger,
                 timing=LEDGER_TIMING,
                 **host,

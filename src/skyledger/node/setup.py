@@ -52,7 +52,7 @@ def _initialize_site(cluster: ClusterConfig, directory: Path, site: str) -> list
             # The rename makes an interrupted call leave no partial seed.
             if (temporary_directory := seed_directory.with_name(f"{name}.new")).exists():
                 shutil.rmtree(temporary_directory)
-            initialize_registry(LocalDisk(temporary_directory), has_ledger=site in cluster.voting_sites)
+            initialize_registry(LocalDisk(temporary_directory), has_ledger=cluster.is_ledger_member(name))
             temporary_directory.rename(seed_directory)
             created_paths.append(seed_directory)
     LocalDisk(directory).sync_directory(SEED_DIRECTORY)

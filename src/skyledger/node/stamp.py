@@ -38,8 +38,8 @@ def build_stamp(cluster: ClusterConfig, name: str, cluster_id: str, site_incarna
     if node.role != Role.REGISTRY:
         return Stamp(cluster_id, site_incarnation, name, None)
     sites = sorted({node.site, *cluster.voting_sites})
-    membership = {site: cluster.list_nodes(site, Role.REGISTRY) for site in sites}
-    follows_ledger = node.site not in cluster.voting_sites
+    membership = {site: cluster.list_initial_registry_nodes(site) for site in sites}
+    follows_ledger = not cluster.is_ledger_member(name)
     return Stamp(cluster_id, site_incarnation, name, membership, follows_ledger=follows_ledger)
 
 
@@ -104,7 +104,8 @@ def check_membership(stamp: Stamp, cluster: ClusterConfig) -> None:
         counts = ", ".join(f"{len(nodes)} at {site}" for site, nodes in stamp.membership.items())
         raise NodeRefusedError(
             f"the Raft membership cannot change: cluster {stamp.cluster_id} was formed with other registry "
-            f"nodes ({counts}) than the cluster file has; restore its ledger_sites and registry lists"
+            f"nodes ({counts}) than the cluster file has; restore its ledger_sites and registry lists. "
+            "Only `skyledger cluster resize-registry` adds nodes"
         )
 
 

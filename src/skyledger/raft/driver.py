@@ -51,6 +51,7 @@ class Driver:
         runtime_disk: Disk,
         random: Random,
         incarnation: int,
+        generation: int,
     ) -> None:
         self._name = name
         self._network = network
@@ -72,8 +73,8 @@ class Driver:
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}
         self._sending_peers: set[str] = set()
         self._keepalives: dict[str, Message] = {}  # The latest heartbeat or acknowledgement to each peer.
-        roles = (Role.REGISTRY,)
-        self._method = Method(f"raft.{name}.v{WIRE_VERSION}", Message, type(None), roles, roles)
+        roles, suffix = (Role.REGISTRY,), f".g{generation}" if generation else ""
+        self._method = Method(f"raft.{name}.v{WIRE_VERSION}{suffix}", Message, type(None), roles, roles)
         network.register_receiver(self._method, self._receive_message)
 
     @property

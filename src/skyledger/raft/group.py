@@ -57,8 +57,12 @@ class RaftGroup(Generic[ResultT]):
         random: Random,
         limits: Limits = DEFAULT_LIMITS,
         incarnation: int = 0,
+        generation: int = 0,
     ) -> None:
-        """`random` draws the nonce of R12, so it must not repeat its sequence after a restart."""
+        """`random` draws the nonce of R12, so it must not repeat its sequence after a restart.
+
+        Nodes hear only those of their own `generation`, which identifies `sites` (R12.11).
+        """
         self.applied_index = 0
         self.disk_failure: str | None = None
         self.name = name
@@ -69,7 +73,17 @@ class RaftGroup(Generic[ResultT]):
         self._mean_apply_s = 0.0
         self._transferring_role: Leader | None = None
         self._driver = Driver(
-            name, node, Membership(sites), timing, limits, network, disk, runtime_disk, random, incarnation
+            name,
+            node,
+            Membership(sites),
+            timing,
+            limits,
+            network,
+            disk,
+            runtime_disk,
+            random,
+            incarnation,
+            generation,
         )
         self._proposals: dict[tuple[int, int], asyncio.Future[ResultT]] = {}  # By term and index.
 

@@ -7,7 +7,7 @@ from skyledger.raft.messages import Body, Fingerprint, Message, Nonces
 from skyledger.raft.nonces import get_incarnation
 from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.settings import Limits, Timing
-from skyledger.system.errors import NodeReplacedError
+from skyledger.system.errors import NodeRefusedError, NodeReplacedError
 
 
 class HardState(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -51,7 +51,13 @@ class NodeState:
         self.commit_index = recovered.commit_index
         self.log = Log(recovered.snapshot, recovered.entries, limits.cache_bytes)
         self.known_nonces: Nonces = {node: self.nonce}
-        self.record_replacements(self.log.collect_nonces(self.log.last_index))
+        logged_nonces = self.log.collect_nonces(self.log.last_index)
+        if added_nodes := sorted(logged_nonces.keys() - membership.site_by_node.keys()):  # R12.11
+            raise NodeRefusedError(
+                f"the Raft group of {node} has gained {', '.join(added_nodes)}, and cannot shrink; "
+                "install the cluster file that `skyledger cluster resize-registry` wrote"
+            )
+        self.record_replacements(logged_nonces)
         self.clock_s = 0.0  # Advances by ticks, so a stall of this process is not counted as peers' silence.
         # A message supersedes an unsent one of its type to the same target, which bounds the outbox.
         self.outbox: dict[tuple[str, type], Message] = {}

@@ -122,7 +122,10 @@ class OutcomeRecorder:
                 validate_outcome(outcome, context.get_campaign(outcome.campaign).ledger.spec)
                 entries.append(outcome)
         if any(item.spooled and len(item.spooled.holders) < self._majority for item in request.completions):
-            raise RpcError(ErrorCode.INVALID, f"spooled rows have fewer than {self._majority} holders")
+            remedy = "restart the worker with the current cluster file"
+            raise RpcError(
+                ErrorCode.INVALID, f"spooled rows have fewer than {self._majority} holders; {remedy}"
+            )
         if request.cancelled_slot_seconds > 0:
             entries.append(
                 SlotsUsed(

@@ -174,7 +174,10 @@ class Peers:
                 self._record_report(aged.report, reported_at)
             if subject != site and is_witness:  # The stated age is never too high, so it fences no live site.
                 self._fence_timers[subject].record_observation(get_time() - sent_at + aged.age_s, get_time())
-        if site in self._context.cluster.voting_sites and self._reports[site].ledger_age_s <= PEER_TIMEOUT_S:
+        if (
+            self._context.cluster.is_ledger_member(node)
+            and self._reports[site].ledger_age_s <= PEER_TIMEOUT_S
+        ):
             self._link.suggest_member(node)
         self._unanswered_sites.discard(site)
         if not self._unanswered_sites:
