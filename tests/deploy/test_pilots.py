@@ -4,8 +4,9 @@ from unittest import mock
 
 import pytest
 
+from skyledger.deploy.batch import Pilot
 from skyledger.deploy.pilots import PilotPool
-from skyledger.deploy.slurm import Pilot, parse_duration
+from skyledger.deploy.slurm import parse_duration
 
 
 class FakeQueue:
@@ -157,7 +158,7 @@ def test_pilots_that_squeue_omits_are_not_submitted_again(queue):
     pool = PilotPool(queue, 2, drain_s=600)
     statuses = [pool.reconcile_queue(30 * poll) for poll in range(8)]
     assert len(queue.pilots) == 2
-    assert statuses[-1].pending_reasons == {"not listed by squeue": [0, 1]}
+    assert statuses[-1].pending_reasons == {"not listed in the queue": [0, 1]}
     assert pool.reconcile_queue(3600).pending == [2, 3]
 
 

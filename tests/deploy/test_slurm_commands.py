@@ -1,11 +1,13 @@
 """Checks the arguments of Slurm commands with stubs, because a second real cluster needs slurmdbd."""
 
+import subprocess
 import time
 
 import pytest
 
+from skyledger.deploy.batch import BatchError, Pilot, PilotSettings
 from skyledger.deploy.pilots import PilotPool
-from skyledger.deploy.slurm import Pilot, PilotSettings, SlurmError, SlurmQueue
+from skyledger.deploy.slurm import SlurmQueue, format_script
 from skyledger.system.errors import InputError
 from skyledger.system.limits import detect_time_limit
 
@@ -108,7 +110,7 @@ def test_banner_of_a_center_is_ignored(tmp_path, monkeypatch):
     assert queue.submit_pilot() == 4711
     assert queue.list_pilots() == [Pilot(4711, "RUNNING", 86_405, 0)]
     write_stub(tmp_path, "sbatch", banner)
-    with pytest.raises(SlurmError, match="no line with a job id"):
+    with pytest.raises(BatchError, match="no line with a job id"):
         queue.submit_pilot()
 
 
@@ -118,3 +120,12 @@ def test_only_a_pilot_that_does_not_run_is_cancelled(tmp_path, monkeypatch, stat
     write_stub(tmp_path, "scancel", "")
     create_queue(tmp_path).stop_pilot(Pilot(7, state, 100, 3500))
     assert ("--signal=TERM" in (tmp_path / "scancel.arguments").read_text()) == (state != "PENDING")
+
+
+def test_launcher_starts_the_worker_with_its_arguments_as_text(tmp_path):
+    command = ["printf", "%s\\n", "a b;$(c)"]
+    settings = PilotSettings("pilots", tmp_path, "lyra", 1, 60, 600, tmp_path, command=command, stages="a,b")
+    output = subprocess.check_output(["sh", "-c", format_script(settings)], env={"SLURMD_NODENAME": "n1"})
+    arguments = output.decode().splitlines()
+    assert arguments[:3] == ["a b;$(c)", "node", "worker"]
+    assert {"--stages=a,b", "--machine=n1", "--name=lyra-pilot--n1"} <= set(arguments)

@@ -70,6 +70,7 @@ COMMANDS = {
     "node store": "node:serve_store",
     "node worker": "node:serve_worker",
     "pilots slurm": "pilots:run_slurm_pilots",
+    "pilots htcondor": "pilots:run_htcondor_pilots",
 }
 
 GROUP_DESCRIPTIONS = {

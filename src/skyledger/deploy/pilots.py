@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from skyledger.deploy.slurm import MAX_SIGNAL_ADVANCE_S, Pilot, SlurmQueue
+from skyledger.deploy.batch import MAX_SIGNAL_ADVANCE_S, BatchQueue, Pilot
 from skyledger.system.backoff import Backoff
 
 INITIAL_SUBMIT_DELAY_S = 10.0
@@ -14,7 +14,7 @@ STABLE_UPTIME_S = 60.0  # A pilot that ends sooner indicates a problem that its 
 MAX_SUBMISSIONS_PER_ROUND = 100
 START_TOLERANCE_S = 5.0  # A slower squeue only causes a repeated signal.
 UNLISTED_TIMEOUT_S = 3600.0  # A submitted pilot that squeue has never listed counts as pending for this long.
-UNLISTED_REASON = "not listed by squeue"
+UNLISTED_REASON = "not listed in the queue"
 SUSPENDED_STATES = ("SUSPENDED", "STOPPED")  # The same run continues afterwards.
 # Slurm never starts such a pilot by itself. A user's or an administrator's hold is deliberate, and stays.
 STUCK_STATES = ("SPECIAL_EXIT", "REQUEUE_HOLD")
@@ -35,16 +35,15 @@ ENDED_STATES = (
 
 
 class PoolStatus(msgspec.Struct):
-    """Slurm job ids after one round."""
+    """Job ids after one round."""
 
     running: list[int]
     pending: list[int]
     draining: list[int]
-    failed: list[
-        int
-    ]  # Since the previous round: those that ended soon after their start, or can never start.
+    failed: list[int]  # Since the previous round: those that ended soon after their start, or cannot start.
     is_backing_off: bool
-    pending_reasons: dict[str, list[int]]  # The pending pilots for which Slurm gives a reason, by reason.
+    pending_reasons: dict[str, list[int]]  # The pending pilots for which the queue gives a reason, by reason.
+    failure_reasons: dict[str, list[int]]  # Likewise for `failed`.
 
 
 class _Run(NamedTuple):
@@ -59,7 +58,7 @@ class _Run(NamedTuple):
 
 
 class PilotPool:
-    def __init__(self, queue: SlurmQueue, pilot_count: int, drain_s: float) -> None:
+    def __init__(self, queue: BatchQueue, pilot_count: int, drain_s: float) -> None:
         self._queue = queue
         self._pilot_count = pilot_count
         self._drain_s = drain_s
@@ -74,6 +73,7 @@ class PilotPool:
         pilots = sorted(self._queue.list_pilots(), key=lambda pilot: (not pilot.is_running, pilot.job_id))
         unlisted_ids = self._update_unlisted(pilots, now)
         failed_ids = self._update_backoff(pilots, now)
+        failure_reasons = {pilot.job_id: pilot.reason for pilot in pilots if pilot.job_id in failed_ids}
         pilots = [pilot for pilot in pilots if pilot.state not in ENDED_STATES]
         # A completing pilot is not live, but it counts as draining because Slurm may requeue it.
         live_pilots = [pilot for pilot in pilots if pilot.state != "COMPLETING"]
@@ -99,6 +99,7 @@ class PilotPool:
             failed=failed_ids,
             is_backing_off=self._next_submit_time is not None,
             pending_reasons=_group_by_reason(reasons),
+            failure_reasons=_group_by_reason(failure_reasons),
         )
 
     def _stop_pilots(self, pilots: list[Pilot], now: float) -> None:
