@@ -73,6 +73,14 @@ No outcome of the old epoch is committed after the move, and each job still has 
 It was not built, because it changes the manifest, retention and reuse at once, and a mistake there deletes accepted data, while this bug only repeats work.
 Adoption by a repeated stage needs steps 4 and 5 too, so it should follow that.
 
+## A design without changes to retention (not built)
+
+The recipient's stores copy the done jobs' packs under the next epoch, which no rule deletes, and its log *stages* the relabelled completions. Only then does the owner propose the move.
+The recipient reports the staged jobs under that epoch in advance, so the done count never falls, and commits them as ordinary completions once it owns the block and can read its inputs.
+
+The ledger and R8 stay as they are. But staged rows need compaction, spooling and repair, and each row and software use needs its own site and epoch.
+Without those, two sites' software in one block would refuse the release, which is worse than repeating the jobs. P2 and both of its checkers change too. The estimate was 400 lines.
+
 ## Schema conflicts
 
 Patch jobs that were done with a catalog schema that did not become the campaign's also still run again. Carrying cannot help: their leaves cannot be in the release.

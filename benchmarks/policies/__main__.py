@@ -30,7 +30,9 @@ def measure_case(arguments: argparse.Namespace, case: tuple[Path, str, int]) -> 
     with contextlib.ExitStack() as patches:
         for target, value in ABLATIONS[ablation].items():
             patches.enter_context(mock.patch(target, value))
-        options = Options(seed, arguments.time_scale, arguments.depth_factor, arguments.steps)
+        options = Options(
+            seed, arguments.time_scale, arguments.depth_factor, arguments.steps, arguments.speed_sigma
+        )
         return build_model(path, options).run_campaign()
 
 
@@ -55,6 +57,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--steps", type=int, default=1000, help="of virtual time, in the ideal makespan")
     parser.add_argument("--time-scale", type=float, default=1.0, help="multiplies durations and output sizes")
+    parser.add_argument("--speed-sigma", type=float, default=0.0, help="varies each site's speed over time")
     parser.add_argument(
         "--depth-factor",
         type=float,

@@ -13,6 +13,7 @@ _estimate_backlog = PhaseBacklogs._estimate_backlog
 ABLATIONS: dict[str, dict[str, object]] = {
     "none": {},
     "rebalancing": {f"{_BALANCING}.IMBALANCE_RATIO": 0.0, f"{_BALANCING}.UNSTEADY_IMBALANCE_RATIO": 0.0},
+    "planned-rates": {f"{_SCHEDULING}.backlogs.MIN_HORIZON_S": math.inf},
     "persistence": {"skyledger.registry.scheduling.reassignment.PERSISTENCE_SHARE": 0.0},
     "backlog-correction": {
         f"{_SCHEDULING}.backlogs.PhaseBacklogs._estimate_backlog": lambda self, report: _estimate_backlog(

@@ -6,6 +6,7 @@ disks, detours, repairs, planning and publication cost nothing. No job gets a sp
 
 import heapq
 import itertools
+import math
 import statistics
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -33,6 +34,7 @@ from skyledger.specs.stages import Dimension
 from skyledger.testbed.report import compute_ideal_seconds
 
 MAX_MAKESPAN_RATIO = 20  # To the ideal one.
+SPEED_INTERVAL_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ class Options:
     time_scale: float = 1.0
     depth_factor: float = 0.0
     step_count: int = 1000  # In the ideal makespan.
+    speed_sigma: float = 0.0  # Of each site's speed, which is drawn again in every `SPEED_INTERVAL_S`.
 
 
 class Model:
@@ -153,7 +156,17 @@ class Model:
             median_s = synthetic.patch_seconds if name == "patch" else synthetic.image_seconds
         self.stage_starts.setdefault(name, (self.now, self.campaign.records[block].owner))
         median_s = self._options.time_scale * self._scale_patch_jobs(block, median_s)
-        return median_s * self._random.lognormal(0, sigma, job_count)
+        speed = self._draw_speed(self.campaign.records[block].owner)
+        return median_s / speed * self._random.lognormal(0, sigma, job_count)
+
+    def _draw_speed(self, site: str) -> float:
+        """Return a lasting factor times a changing one. Their mean is 1, and no policy affects the draws."""
+        if not (sigma := self._options.speed_sigma):
+            return 1.0
+        key = self._options.seed, self._scenario.sites.index(site)
+        interval = 1 + int(self.now / SPEED_INTERVAL_S + key[1] / len(self.sites))
+        draws = (((*key, 0), sigma / 2), ((*key, interval), sigma))
+        return math.prod(np.random.default_rng(seed).lognormal(-(item**2) / 2, item) for seed, item in draws)
 
     def compute_block_bytes(self, block: int) -> tuple[int, int, int]:
         """Return the sizes of the manifest, the INPUT packs and the published outputs."""

@@ -1,3 +1,5 @@
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -111,10 +113,10 @@ def test_balanced_sites_move_nothing():
     assert balancer.find_recipient() is None
 
 
-def test_sites_are_compared_by_their_measured_speed():
-    assert not build_rebalancer(slow_site=LYRA, lyra=50, westhaven=35, northmoor=25)[0].find_recipient()
-    assert build_rebalancer(slow_site=LYRA, lyra=36, westhaven=35, northmoor=25)[0].find_recipient()
-    assert not build_rebalancer(slow_site=NORTHMOOR, lyra=40, westhaven=35, northmoor=50)[0].find_recipient()
+def test_imbalance_must_be_larger_while_the_slots_are_not_the_limit():
+    assert build_rebalancer(lyra=28, westhaven=35, northmoor=25)[0].find_recipient()
+    assert not build_rebalancer(slow_site=WESTHAVEN, lyra=28, westhaven=35, northmoor=25)[0].find_recipient()
+    assert build_rebalancer(slow_site=WESTHAVEN, lyra=18, westhaven=35, northmoor=25)[0].find_recipient()
 
 
 def test_slow_site_gives_up_the_unstarted_shards_with_the_shortest_border():
@@ -154,3 +156,46 @@ def test_nothing_moves_if_the_new_border_would_outlast_the_sites_work(backlog_by
         NORTHMOOR, schedule, lambda block: OWNERS[block] == LYRA, estimator.bytes_per_s
     )
     assert bool(moves) == has_moves
+
+
+def plan_moves_with_speeds(job_seconds, done_counts=None):
+    """The shares match the slots. Return the jobs that Lyra gives away, by recipient."""
+    site, reports = build_site_reports(lyra=40, westhaven=35, northmoor=25)
+    for name, report in reports.items():
+        blocks = [block for block in range(100, 200) if OWNERS[block] == name]
+        reports[name] = replace(
+            report,
+            capacity=replace(report.capacity, job_seconds={"image": job_seconds.get(name, 1.0)}),
+            done_blocks=tuple((block, 1, 1000) for block in blocks[: (done_counts or {}).get(name, 0)]),
+        )
+    rebalancer, job_counts = Rebalancer(site.campaign, reports, site.campaign.ledger.phases[0]), Counter()
+    if recipient := rebalancer.find_recipient():
+        for move in rebalancer.plan_rebalance(recipient, list(site.scheduler.queue.ranks), lambda _: True):
+            job_counts[move.owner] += GRAPH.job_counts[move.block]
+    return job_counts
+
+
+def test_measured_slowness_alone_moves_nothing_early():
+    assert plan_moves_with_speeds({LYRA: 3.0}) == {}
+
+
+def test_faster_site_gets_only_the_lead_that_it_has_gained():
+    """Northmoor is 10 shards ahead. At the measured rates, Lyra would give it 14."""
+    job_counts = plan_moves_with_speeds({LYRA: 3.0}, {NORTHMOOR: 10})
+    assert job_counts == {NORTHMOOR: pytest.approx(4000, abs=1100)}
+
+
+def test_site_that_is_about_to_run_out_is_refilled_for_two_horizons():
+    """Northmoor is 10 shards ahead, and needs 14 s for the rest. The slots would justify 4 shards."""
+    job_counts = plan_moves_with_speeds({NORTHMOOR: 0.02}, {NORTHMOOR: 10})
+    assert job_counts[NORTHMOOR] > 20_000
+
+
+def test_takeover_ignores_measured_speeds():
+    moves = build_balancer(lyra=40, westhaven=35, slow_site=LYRA).plan_takeover(NORTHMOOR)
+    assert moves == build_balancer(lyra=40, westhaven=35).plan_takeover(NORTHMOOR)
+
+
+def test_site_without_a_surplus_gives_nothing_to_an_earlier_one():
+    rebalancer, schedule = build_rebalancer(lyra=40, westhaven=10, northmoor=40)
+    assert rebalancer.plan_rebalance(NORTHMOOR, schedule, lambda _: True) == []

@@ -12,6 +12,9 @@ from skyledger.plan.phases import Phase
 from skyledger.protocol.sites import SiteReport
 
 MOVE_LATENCY_S = 1.5  # From the jobs that a report counts until the recipient starts its new ones.
+# A measured rate is extrapolated only about as far as it was averaged (journal/planned-rebalancing.md).
+MIN_HORIZON_S = 30.0
+HORIZON_JOB_COUNT = 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,7 +48,19 @@ class PhaseBacklogs:
             stage: next(filter(None, (item.job_seconds.get(name) for item in capacities)), unit_s) / unit_s
             for stage, name in timed_names.items()
         }
-        self.by_site = {name: self._estimate_backlog(report) for name, report in reports.items()}
+        self.measured = {name: self._estimate_backlog(report) for name, report in reports.items()}
+        # The same work, if all slots were equally fast. These rates change only when workers come or go.
+        slot_counts = {
+            name: item.capacity.slot_count * item.capacity.can_work for name, item in reports.items()
+        }
+        slot_rate = sum(item.work_per_s for item in self.measured.values()) / max(
+            1, sum(slot_counts.values())
+        )
+        self.planned = {
+            name: Backlog(item.work, slot_rate * slot_counts[name]) for name, item in self.measured.items()
+        }
+        longest_job_s = unit_s * max(self._job_work.values())
+        self.horizon_s = max(MIN_HORIZON_S, HORIZON_JOB_COUNT * longest_job_s)
 
     def measure_work(self, blocks: Iterable[int]) -> float:
         graph = self._graph

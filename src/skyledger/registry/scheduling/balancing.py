@@ -105,7 +105,7 @@ class Balancer:
         self, owner: str, backlogs: PhaseBacklogs, blocks: BitMap, site: str, others: Sequence[str]
     ) -> BitMap:
         """Return those of one phase's `blocks` that `site` should run, if `others` run the rest."""
-        phase, items = backlogs.phase, [backlogs.by_site[name] for name in (site, *others)]
+        phase, items = backlogs.phase, [backlogs.planned[name] for name in (site, *others)]
         total_work = sum(item.work for item in items) + backlogs.measure_work(blocks)
         quota = total_work * items[0].work_per_s / sum(item.work_per_s for item in items) - items[0].work
         near = self._ledger.list_shards(site, phase)

@@ -1,4 +1,8 @@
-"""Which unstarted blocks of one phase a site gives away, so that all sites finish that phase together."""
+"""Which unstarted blocks of one phase a site gives away, so that all sites finish that phase together.
+
+Work moves early only as far as the slots alone justify. Measured rates are noisy, so they refill a site that
+is about to run out, and are not extrapolated further (journal/planned-rebalancing.md).
+"""
 
 import itertools
 import math
@@ -22,6 +26,7 @@ from skyledger.registry.scheduling.borders import BorderModel
 IMBALANCE_RATIO = 0.85
 # A rate that the slots do not limit can halve and recover within a minute, which would reverse earlier moves.
 UNSTEADY_IMBALANCE_RATIO = 0.5
+REFILL_HORIZON_COUNT = 2.0  # The most work that a site has after a move on measured rates alone.
 MIN_GAIN_S = 1.0
 MAX_RESTRICTED_SHARE = 0.5  # Of the interior of a shard that is rebalanced.
 IMBALANCE_PENALTY = 0.2  # The images on a link that are as costly as one job above or below the quota.
@@ -37,7 +42,21 @@ def list_reached_phases(campaign: SiteCampaign, report: SiteReport) -> list[Phas
     # Exposure and survey jobs leave most slots idle, which is the time to balance the phase after them.
     next_phase = next((phase for phase in phases if phase.is_large), phases[-1])
     started = BitMap(campaign.progress.keys())
-    return [phase for phase in phases if phase.index <= next_phase.index or started.intersect(phase.blocks)]
+    return [
+        phase
+        for phase in phases
+        if (phase.index <= next_phase.index or started.intersect(phase.blocks))
+        # A small phase runs first, so the large one before it absorbs its imbalance, and no input moves.
+        and (phase.is_large or phase.index < next_phase.index or not next_phase.is_large)
+    ]
+
+
+def _compute_transferable_work(backlogs: Mapping[str, Backlog], donor: str, recipient: str) -> float:
+    common_s = sum(item.work for item in backlogs.values()) / sum(
+        item.work_per_s for item in backlogs.values()
+    )
+    surplus_work = backlogs[donor].work - common_s * backlogs[donor].work_per_s
+    return min(surplus_work, common_s * backlogs[recipient].work_per_s - backlogs[recipient].work)
 
 
 class Rebalancer:
@@ -50,16 +69,18 @@ class Rebalancer:
         self._reports = reports
         self._phase = phase
         self._backlogs = PhaseBacklogs(campaign.ledger, phase, reports, campaign.site)
-        self._own = self._backlogs.by_site[campaign.site]
+        self._own = self._backlogs.measured[campaign.site]
+        is_steady = all(report.capacity.speed_factor == 1 for report in reports.values())
+        self._ratio = IMBALANCE_RATIO if is_steady else UNSTEADY_IMBALANCE_RATIO
 
     def find_recipient(self) -> str | None:
         """Return the site that would finish first, if that is much sooner than this site."""
         if self._reports[self._campaign.site].capacity.has_silent_workers:
             return None
-        recipient = min(self._reports, key=self.estimate_remaining_seconds)
-        is_steady = all(report.capacity.speed_factor == 1 for report in self._reports.values())
-        ratio = IMBALANCE_RATIO if is_steady else UNSTEADY_IMBALANCE_RATIO
-        if self.estimate_remaining_seconds(recipient) >= ratio * self._own.duration_s:
+        sites = filter(self._needs_work, self._reports)
+        if (recipient := min(sites, key=self.estimate_remaining_seconds, default=None)) is None:
+            return None
+        if self.estimate_remaining_seconds(recipient) >= self._ratio * self._own.duration_s:
             return None
         capacity = self._reports[recipient].capacity
         if not self._own.work_per_s and (capacity.has_runnable_jobs or capacity.awaits_space):
@@ -67,7 +88,7 @@ class Rebalancer:
         return recipient
 
     def estimate_remaining_seconds(self, site: str) -> float:
-        return self._backlogs.by_site[site].duration_s
+        return self._backlogs.measured[site].duration_s
 
     def plan_rebalance(
         self,
@@ -77,8 +98,9 @@ class Rebalancer:
         link_bytes_per_s: float = math.inf,
     ) -> list[Move]:
         """Give `recipient` unstarted blocks of `schedule`, so that the sites finish together."""
-        if not self._is_gain_sufficient(recipient, 0.0):
-            return []  # No block can pass this test, so skip the cost of ordering them.
+        # Without a surplus, a third site is the latest, and moves from here would only delay its own.
+        if self._compute_quota(recipient) <= 0 or not self._is_gain_sufficient(recipient, 0.0):
+            return []
         schedule = list(filter(self._phase.blocks.__contains__, schedule))
         unstarted = (
             BitMap(filter(is_unstarted, schedule)) & self._ledger.unaccepted_blocks[self._campaign.site]
@@ -140,15 +162,21 @@ class Rebalancer:
 
     def _compute_quota(self, recipient: str) -> float:
         """Return the most work that can move before either site passes the common finish time."""
-        other, backlogs = self._backlogs.by_site[recipient], self._backlogs.by_site.values()
-        common_s = sum(item.work for item in backlogs) / sum(item.work_per_s for item in backlogs)
-        surplus_work = self._own.work - common_s * self._own.work_per_s
-        spare_capacity = common_s * other.work_per_s - other.work
-        return min(surplus_work, spare_capacity)
+        backlogs, site = self._backlogs, self._campaign.site
+        other = backlogs.measured[recipient]
+        refill = REFILL_HORIZON_COUNT * backlogs.horizon_s * other.work_per_s - other.work
+        planned_quota = _compute_transferable_work(backlogs.planned, site, recipient)
+        return min(_compute_transferable_work(backlogs.measured, site, recipient), max(planned_quota, refill))
+
+    def _needs_work(self, site: str) -> bool:
+        """Measured rates alone move work only to a site that is about to run out."""
+        planned = self._backlogs.planned
+        is_underloaded = planned[site].duration_s < self._ratio * planned[self._campaign.site].duration_s
+        return is_underloaded or self.estimate_remaining_seconds(site) < self._backlogs.horizon_s
 
     def _is_gain_sufficient(self, recipient: str, work: float) -> bool:
         """Return whether `recipient` would finish sooner with `work` added than this site would now."""
-        other = self._backlogs.by_site[recipient]
+        other = self._backlogs.measured[recipient]
         return Backlog(other.work + work, other.work_per_s).duration_s + MIN_GAIN_S <= self._own.duration_s
 
     def _list_movable_shards(self, schedule: Sequence[int], recipient: str, unstarted: BitMap) -> list[int]:
