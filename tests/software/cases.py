@@ -58,6 +58,8 @@ CHANGES = {
     "parent-of-scratch-link": ("ln -s $ROOT/v1/sub d; cat d/../a", {"v1/sub/b": "", "v1/a": "1"}, {"v1/a": "2"}),
     "link-in-temporary-directory": ("d=$(mktemp -d -p /tmp); ln -s $ROOT/a $d/a; cat $d/a; rm -r $d", {"a": "1"}, {"a": "2"}),
     "working-directory-in-proc": ("cd $ROOT; cat /proc/self/cwd/a", {"a": "1"}, {"a": "2"}),
+    "probe-through-descriptor": ("exec 3< $ROOT/d; cat /dev/fd/3/a 2>/dev/null; true", {"d/b": ""}, {"d/a": "2"}),
+    "probe-through-root-in-proc": ("[ -e /proc/self/root$ROOT/flag ] && echo masked; true", {}, {"flag": ""}),
     "execution-from-thread": ("py:import threading, time; threading.Thread(target=os.execv, args=(ROOT / 'tool', ['tool'])).start(); time.sleep(20)", {"tool": SHELL + "echo 1"}, {"tool": SHELL + "echo 2"}),
     "isolated-python": ("py:subprocess.run([sys.executable, '-I', '-c', f'import sys; sys.path[:0] = [\"{ROOT}/lib\"]; import colorsys as c; print(hasattr(c, \"x\"))'])", {}, {"lib/colorsys.py": "x = 1"}),
     "own-sitecustomize": ("py:import sitecustomize; print(sitecustomize.x)", {"lib/sitecustomize.py": "x = 1"}, {"lib/sitecustomize.py": "x = 22"}),

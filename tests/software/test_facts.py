@@ -8,6 +8,7 @@ import socket
 import sqlite3
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -189,6 +190,18 @@ def test_stale_bytecode_is_recorded(site, uses_cache_prefix):
     assert second.output == "1\n"
     shutil.rmtree(cache_directory)
     assert site.list_stale_names(first) and site.list_stale_names(second)
+
+
+def test_stale_bytecode_that_was_copied_after_its_source_is_recorded(site):
+    site.write_files({"lib/fit.py": "print(1)"})
+    site.run_job("py:import fit")
+    (cache_directory := site.root / "lib/__pycache__").rename(site.root / "earlier")
+    site.overwrite_with_equal_times("lib/fit.py", "print(2)")
+    time.sleep(0.02)
+    shutil.copytree(site.root / "earlier", cache_directory)
+    attempt = site.run_job("py:import fit")
+    shutil.rmtree(cache_directory)
+    assert attempt.output == "1\n" and site.list_stale_names(attempt)
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ from skyledger.pipeline.submission import (
     decode_submission,
     is_hidden,
 )
-from skyledger.software.digests import FileHasher
+from skyledger.software.digests import FileHasher, HashedFile
 from skyledger.software.evaluation import decode_listing, encode_module_entries
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.records import (
@@ -34,7 +34,7 @@ from skyledger.software.records import (
     normalize_own_name,
 )
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.system.file_versions import FileSnapshot, FileVersion, read_file_version
+from skyledger.system.file_versions import FileSnapshot, read_file_version
 
 MAX_CACHED_RESULT_COUNT = 1024
 _MISSING, _EXTRA = "is missing on this worker", "was not submitted"
@@ -76,7 +76,7 @@ class OwnFiles:
         )
         self._lock = threading.Lock()
         self._results: LRUCache[str, str | None] = LRUCache(MAX_CACHED_RESULT_COUNT)  # By a record's digest.
-        self._verified_versions: dict[str, FileVersion] = {}
+        self._verified_files: dict[str, HashedFile] = {}
 
     def find_contradiction(self, record: Record, record_key: bytes = b"") -> str | None:
         """Blocks. Return a message. An unobserved attempt may have read any file, so all must match."""
@@ -165,10 +165,12 @@ class OwnFiles:
         for name, digest in self._digests.items():
             if not (path := self._locate_file(name)):
                 continue
-            if version := self._verified_versions.get(name):
-                if read_file_version(path) != version:
+            if file := self._verified_files.get(name):
+                if read_file_version(path) != file.version:
                     yield name, "was rewritten, removed or hard-linked while unobserved jobs ran"
-                continue
+                    continue
+                if file.is_settled:
+                    continue
             try:
                 file = (hasher := hasher or FileHasher()).hash_file(str(path))
             except OSError as error:
@@ -178,7 +180,7 @@ class OwnFiles:
                 )
                 continue
             if digest in (file.digest, conceal_digest(file.digest, record_key)):
-                self._verified_versions[name] = file.version
+                self._verified_files[name] = file
             else:
                 yield name, _describe_difference(file.digest, digest)
         if not (self._worker_files and self._worker_files.is_current()):

@@ -62,7 +62,8 @@ class BytecodeRule:
             return
         with open(descriptor_path, "rb", buffering=0) as file:
             flags, *source_fields = _HEADER.unpack(file.read(BYTECODE_HEADER_BYTES).ljust(_HEADER.size))
-            written_at_ns = os.fstat(file.fileno()).st_ctime_ns
+            status = os.fstat(file.fileno())
+        written_at_ns = min(status.st_mtime_ns, status.st_ctime_ns)  # A copy keeps only the mtime.
         size, _, modified_at_ns, changed_at_ns = version
         if not flags and source_fields != [modified_at_ns // 10**9 & _UINT32_MASK, size & _UINT32_MASK]:
             return  # Python rejects the bytecode, and opens the source.

@@ -9,7 +9,7 @@ import stat
 import time
 from typing import NamedTuple
 
-from skyledger.system.file_versions import FileVersion, get_file_version
+from skyledger.system.file_versions import FileVersion, get_file_version, track_mapped_writes
 from skyledger.system.procfs import read_proc_file
 
 # A write within this time of the previous one may leave a file's timestamps as they are.
@@ -104,7 +104,9 @@ class FileHasher:
         if not stat.S_ISREG(status.st_mode):
             raise OSError(errno.EINVAL, "not a regular file")
         version, digest = get_file_version(status), hashlib.sha256()
-        is_settled = time.time_ns() - status.st_ctime_ns > TIMESTAMP_RESOLUTION_NS
+        is_settled = time.time_ns() - status.st_ctime_ns > TIMESTAMP_RESOLUTION_NS and track_mapped_writes(
+            descriptor
+        )
         # The bound ends the loop on a file that keeps growing.
         for position in range(offset, status.st_size, _READ_BYTES):
             digest.update(_read_exactly(descriptor, min(_READ_BYTES, status.st_size - position), position))

@@ -36,7 +36,10 @@ _SECCOMP_FILTER_FLAG_SPEC_ALLOW = 4  # Otherwise some kernels enable slow CPU mi
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_GREATER, _RETURN = 0x20, 0x15, 0x25, 0x06
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16  # In `seccomp_data`.
 _ALLOW, _TRACE = 0x7FFF0000, 0x7FF00000
-_WORKING_DIRECTORY_LINK = re.compile(r"/proc/(?:self|\d+)/cwd(?=/)")
+# The kernel's links to a directory. Another process may have another root.
+_DIRECTORY_LINK = re.compile(
+    r"(?:/proc/(?:(?:thread-)?self|\d+(?!/root))/(?:cwd|root|fd/\d+)|/dev/fd/\d+)(?=/)"
+)
 _ADDRESS_MASK = (1 << 56) - 1  # aarch64 ignores a pointer's top byte.
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -211,10 +214,11 @@ class Tracee:
         """Return an absolute path. It keeps its symbolic links, and therefore each `..`."""
         if not path.startswith("/"):
             path = f"{os.readlink(self.get_descriptor_path(directory_argument))}/{path}"
-        elif match := _WORKING_DIRECTORY_LINK.match(path):  # A job's TMPDIR, if its own path is too long.
+        elif match := _DIRECTORY_LINK.match(path):  # Such as a job's TMPDIR, if its own path is too long.
             with contextlib.suppress(OSError):
-                directory = os.readlink(match[0].replace("self", str(self.pid)))
-                path = directory + path[match.end() :]
+                link = re.sub("^/(?:dev|proc/(?:thread-)?self)", f"/proc/{self.pid}", match[0])
+                if (directory := os.readlink(link)).startswith("/"):
+                    path = directory + path[match.end() :]
         return normalize_path(path)
 
 

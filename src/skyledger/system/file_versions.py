@@ -1,15 +1,35 @@
 """Tells whether a file has changed, without reading it."""
 
+import ctypes
 import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from skyledger.system.mounts import is_memory_device
+
 FileVersion = tuple[int, int, int, int]  # The size, inode, modification time and change time.
+
+_ELF_MAGIC = b"\x7fELF"
+_WRITE_AND_WAIT = 7  # `SYNC_FILE_RANGE_` WAIT_BEFORE, WRITE and WAIT_AFTER.
+_sync_file_range = ctypes.CDLL(None).sync_file_range
+_sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
 
 
 def get_file_version(status: os.stat_result) -> FileVersion:
     """A write, rename, new link or change of mode gives another version."""
     return status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns
+
+
+def track_mapped_writes(descriptor: int) -> bool:
+    """Call before hashing a file. Return whether a later write through `mmap` will change its version.
+
+    Only the first write to a clean page sets the times, so dirty pages are written back. A filesystem in
+    memory never cleans a page. Its programs and libraries count as tracked, because installers replace them.
+    """
+    if is_memory_device(os.fstat(descriptor).st_dev):
+        return os.pread(descriptor, len(_ELF_MAGIC), 0) == _ELF_MAGIC
+    _sync_file_range(descriptor, 0, 0, _WRITE_AND_WAIT)
+    return True
 
 
 def read_file_version(path: str | Path) -> FileVersion | None:

@@ -1,5 +1,6 @@
 """Reads which filesystems this machine has mounted, and which it is configured to mount."""
 
+import functools
 import os
 import re
 from itertools import takewhile
@@ -48,6 +49,14 @@ def list_immutable_devices() -> set[int]:
         if filesystem_type in ("squashfs", "erofs", "fuse.squashfuse", "fuse.squashfuse_ll")
         or source == "cvmfs2"
     }
+
+
+@functools.lru_cache(256)
+def is_memory_device(device: int) -> bool:
+    """Return whether the filesystem has no storage to write its pages back to."""
+    return not os.major(device) and any(
+        item == device and name in ("tmpfs", "ramfs", "hugetlbfs") for item, name, _ in _read_devices()
+    )
 
 
 def _read_devices() -> list[tuple[int, str, str]]:

@@ -19,13 +19,14 @@ from skyledger.pipeline.external import MissingValueError, get_job_value, list_c
 from skyledger.pipeline.jobs import Batch
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import ExternalFile
-from skyledger.system.file_versions import FileVersion, get_file_version
+from skyledger.system.file_versions import FileVersion, get_file_version, track_mapped_writes
 from skyledger.system.process import count_cores
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import ProcessError
 from skyledger.worker.results import Results
 
 MAX_CACHED_DIGESTS = 65_536
+NO_SIGNATURE = 0  # The file can change and keep its version, so it is always read again.
 
 
 class HashedFile(NamedTuple):
@@ -37,6 +38,7 @@ class HashedFile(NamedTuple):
 class _CacheEntry:
     lock: threading.Lock = field(default_factory=threading.Lock)
     digest: bytes | None = None
+    is_tracked: bool = False  # See `track_mapped_writes`.
 
 
 class _ObservedFile(io.FileIO):
@@ -66,7 +68,7 @@ class FileHasher:
             job = batch[index]
             for name, path in job.external_inputs.items():
                 key = compute_file_key(list_copy_paths(batch.external_input_specs[name], job))
-                files[name] = self._hash_file(path, key)
+                files[name] = self.hash_file(path, key)
                 if column := batch.external_input_specs[name].sha256_column:
                     _check_digest(files[name].record, column, get_job_value(job, f"row.{column}"))
         except MissingValueError as error:
@@ -81,7 +83,7 @@ class FileHasher:
         signature = _read_signature(path)
         return signature[0] == recorded.size and (
             _hash_signature(signature) == recorded.signature
-            or self._hash_file(path).record.sha256 == recorded.sha256
+            or self.hash_file(path).record.sha256 == recorded.sha256
         )
 
     def has_conflicting_target(self, path: str, recorded: ExternalFile) -> bool:
@@ -96,18 +98,33 @@ class FileHasher:
         except (OSError, ValueError):  # No job can read it either.
             return False
 
+    def find_change(self, files: Mapping[str, HashedFile]) -> ProcessError | None:
+        """Blocks."""
+        for name, (record, signature) in files.items():
+            try:
+                # A job that only makes a hard link to the file changes the last item.
+                if _read_signature(record.path)[:-1] != signature[:-1] or (
+                    record.signature == NO_SIGNATURE and not self.has_contents(record.path, record)
+                ):
+                    raise ValueError(f"{record.path} changed while the job ran")
+            except (OSError, ValueError) as error:
+                return ProcessError(f"external_inputs.{name}: {error}")
+        return None
+
     def _count_operation(self) -> None:
         self.operation_count += 1
 
-    def _hash_file(self, path: str, key: bytes | None = None) -> HashedFile:
+    def hash_file(self, path: str, key: bytes | None = None) -> HashedFile:
         signature, target = _read_signature(path), _find_target(path)
         with self._lock:
             entry = self._entries.setdefault((path, signature), _CacheEntry())
         with entry.lock:
-            if entry.digest is None:
+            if entry.digest is None or not entry.is_tracked:
                 with _ObservedFile(path, self._count_operation) as file:
-                    entry.digest = hashlib.file_digest(file, "sha256").digest()
-            record = ExternalFile(path, entry.digest, signature[0], _hash_signature(signature), key, target)
+                    is_tracked = track_mapped_writes(file.fileno())
+                    entry.digest, entry.is_tracked = hashlib.file_digest(file, "sha256").digest(), is_tracked
+            signature_hash = _hash_signature(signature) if entry.is_tracked else NO_SIGNATURE
+            record = ExternalFile(path, entry.digest, signature[0], signature_hash, key, target)
             return HashedFile(record, signature)
 
 
@@ -161,7 +178,7 @@ class CheckedCall(SlotCall):
         records = self.group.lease.provenance["external_inputs"]
         for row, index in enumerate(results.indexes.tolist()):
             records[index] = {name: file.record for name, file in self._files[index].items()}
-            if row not in results.failures and (error := _find_change(self._files[index])):
+            if row not in results.failures and (error := self._hasher.find_change(self._files[index])):
                 results.exclusions.pop(row, None)
                 results.leaves.pop(row, None)
                 results.add_error(row, error)
@@ -192,14 +209,3 @@ def _check_digest(file: ExternalFile, column: str, value: object) -> None:
             f"{file.path} has SHA-256 {file.sha256.hex()}, "
             f"but column {column!r} of the exposure table has {expected}"
         )
-
-
-def _find_change(files: Mapping[str, HashedFile]) -> ProcessError | None:
-    for name, (record, signature) in files.items():
-        try:
-            # A job that only makes a hard link to the file changes the last item.
-            if _read_signature(record.path)[:-1] != signature[:-1]:
-                raise ValueError(f"{record.path} changed while the job ran")
-        except (OSError, ValueError) as error:
-            return ProcessError(f"external_inputs.{name}: {error}")
-    return None

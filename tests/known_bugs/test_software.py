@@ -1,0 +1,15 @@
+"""What observing jobs misses."""
+
+import pytest
+
+from tests.software.attempts import Site, requires_tracing
+
+pytestmark = [pytest.mark.slow, pytest.mark.known_bug, requires_tracing]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its calls are those of any temporary file")
+def test_result_that_depends_on_a_successful_creation_is_not_reused_once_it_would_fail(tmp_path):
+    site = Site(tmp_path)
+    attempt = site.run_job("if mkdir $ROOT/lock; then rmdir $ROOT/lock; echo free; fi")
+    (tmp_path / "lock").mkdir()
+    assert site.list_stale_names(attempt)
