@@ -165,3 +165,14 @@ Each has a test.
 - **Another process hard-links a file**, as conda does for each new environment. That sets the ctime, like a reverted overwrite. The check now hashes the file again if its link count has changed too.
   The price: an overwrite is missed if it is reverted, keeps the size and mtime, and coincides with a new link.
 - **Readers of a SQLite database in WAL mode** create and write `-shm` and an empty `-wal`. The first is no fact any more, and the second counts as absent until it has rows.
+
+## A second independent hour
+
+A tester ran 46 changes through real workers, and six gave a stale reuse.
+
+| Case | Decision |
+| --- | --- |
+| `numpy.memmap` updates a file on tmpfs, which keeps its times. On ext4, so does a second write to a dirty page | `sync_file_range` before hashing makes the next write fault and set the times. tmpfs never cleans a page, so its files are hashed at each use, except ELF files, which would cost every job hundreds of megabytes. An expiry in the digest table would only have narrowed the window. External inputs had the same gap |
+| `cp -a` copies stale bytecode after its source, which gives it the later ctime | Its mtime counts too. Recording all bytecode was rejected: each machine compiles its own, and they would conflict |
+| Two failed probes, through `/dev/fd/3/` and `/proc/self/root/` | Those links are resolved like `/proc/self/cwd/` |
+| `if mkdir lock; then rmdir lock; ...`, and a write whose directory is later removed | Open. A failed creation is a fact, and a successful one is not. Recording the name gives each job that calls `mkdtemp` in a shared directory its own record, and so ends reuse at 10,000 jobs. Recording the parent ends reuse for jobs that write to a pilot's scratch directory |

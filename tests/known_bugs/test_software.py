@@ -1,7 +1,6 @@
 """What observing jobs misses."""
 
 import pytest
-
 from tests.software.attempts import Site, requires_tracing
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug, requires_tracing]
