@@ -87,7 +87,6 @@ def install_function(install_pipeline, monkeypatch):
             definition, keys["shares_module_state"] = "async def", True
         body = textwrap.indent(textwrap.dedent(body), "    ")
         source = SOURCE.format(body=body, definition=definition, header=header, stage=stage, imports=imports)
-        # Only a real inspection lists the libraries that a fork server imports.
         return install_pipeline(source, inspects_in_child=bool(imports), **{stage: keys})
 
     monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)

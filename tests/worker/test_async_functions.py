@@ -8,7 +8,7 @@ import pytest
 import uvloop
 
 from skyledger.worker.loading import LoaderPool
-from skyledger.worker.processes import channel, child, functions, runner
+from skyledger.worker.processes import channel, functions, runner
 from skyledger.worker.processes.channel import encode_message
 from tests.worker.inline import import_inline_function
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, FakeSite, list_detectors, wait_until
@@ -174,8 +174,7 @@ def test_import_that_hangs_in_the_child_fails_the_attempt(install_pipeline, monk
             await site.wait_until_idle()
 
     monkeypatch.setattr("skyledger.worker.processes.inspection.inspect_function", import_inline_function)
-    for module in (child, functions):
-        monkeypatch.setattr(module, "IMPORT_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(functions, "IMPORT_TIMEOUT_S", 0.05)
     site = install_pipeline(f"import os, time\ntime.sleep(1000 * (os.getpid() != {os.getpid()})){FUNCTIONS}")
     uvloop.run(run_lease())
     (message,) = site.get_failure_messages().values()

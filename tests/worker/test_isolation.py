@@ -337,6 +337,8 @@ def test_children_share_a_library_unless_it_has_state(
         "from sensor import configure\n@configure\ndef hook(): pass",
         "import sensor_settings",
         "import sensor.wrapper",
+        "if None: import sensor.model\nsensor.GAIN = '2'",
+        "try:\n    import absent\nexcept ImportError:\n    sensor.GAIN = '2'",
     ],
 )
 def test_library_is_imported_after_the_statement_that_configures_it(
@@ -362,6 +364,36 @@ def test_value_is_read_before_a_later_library_replaces_it(install_function, tmp_
     (library_directory / "lens_plugin.py").write_text("import lens\nlens.GAIN = 2")
     monkeypatch.syspath_prepend(library_directory)
     assert_jobs_succeed(install_function("assert GAIN == 1", imports=f"{statement}\nimport lens_plugin"), 1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "statement",
+    ["{}", "try:\n    len('')\nexcept:\n    pass\n{}", "try:\n    len('')\nfinally:\n    {}"],
+    ids=["plain", "bare_except", "finally"],
+)
+def test_worker_imports_a_library_once_and_runs_no_own_code_in_the_server(
+    install_function, tmp_path_factory, monkeypatch, statement
+):
+    (directory := tmp_path_factory.mktemp("prefix") / "site-packages").mkdir()
+    log_path = directory.with_name("imports")
+    append = f"with open({str(log_path)!r}, 'a') as log: print({{}}, file=log)"
+    (directory / "optics.py").write_text(append.format("'library'"))
+    monkeypatch.syspath_prepend(directory)
+    imports = "import optics\n" + statement.format(append.format("os.getpgrp() == os.getpid()"))
+    run_jobs(site := install_function("pass", imports=imports), 2, slot_count=1)
+    assert site.list_done_jobs() == [0, 1]
+    assert log_path.read_text().split() == ["library", "True", "True"]  # An inspection, and the slot's child.
+
+
+@pytest.mark.slow
+def test_own_module_that_a_library_imports_is_not_shared(install_function, tmp_path, monkeypatch):
+    (library_directory := tmp_path / "site-packages").mkdir()
+    (library_directory / "optics.py").write_text("import optics_settings")
+    (tmp_path / "optics_settings.py").write_text("import os\nIMPORTER_PID = os.getpid()")
+    monkeypatch.syspath_prepend(library_directory)
+    body = "assert optics.optics_settings.IMPORTER_PID == os.getpgrp()"
+    assert_jobs_succeed(install_function(body, imports="import optics"), 1)
 
 
 def assert_program_is_killed_with_its_supervisor(install_function, tmp_path, wrapper, delay_s):

@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from skyledger.config.command import expand_placeholders, qualify_program
 from skyledger.pipeline.own_files import OwnFiles
@@ -29,15 +29,6 @@ from skyledger.specs.pipeline import (
 )
 from skyledger.system.errors import InputError
 
-CONVERSION_LIBRARY = "pandas"  # pyarrow imports it, if it is installed, when a job first builds an array.
-
-
-class Libraries(NamedTuple):
-    """The installed modules that a fork server may import before a function's own."""
-
-    names: tuple[str, ...] = ()
-    source_digests: tuple[tuple[str, bytes], ...] = ()  # The path and SHA-256 of each source that decided it.
-
 
 class CallStyle(enum.Enum):
     SYNC = enum.auto()
@@ -51,7 +42,6 @@ class FunctionStage:
     function: Callable[[Any], Any] | None  # None unless this process has imported it.
     style: CallStyle
     has_import_side_effects: bool = False  # Whether its import changes the settings of a process.
-    libraries: Libraries = field(default_factory=Libraries)
 
     @property
     def is_cooperative(self) -> bool:

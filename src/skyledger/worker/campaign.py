@@ -88,7 +88,7 @@ class CampaignRunner:
         )
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, plan_file, plan.graph, self._table, self._meter)
-        self._slots = SlotPool(context, self._outbox, self)
+        self._slots = SlotPool(context, self._outbox, self, versions.fork_server)
 
     @property
     def has_leases(self) -> bool:

@@ -9,7 +9,6 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import replace
 from pathlib import Path
 
 from skyledger.pipeline.loader import FunctionStage, Pipeline, load_function, verify_pipeline
@@ -20,6 +19,7 @@ from skyledger.specs.pipeline import AllowedPipeline, PipelineSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import read_file_version
 from skyledger.worker.observers import ObservedPipeline, build_observers
+from skyledger.worker.processes.child import ForkServer
 from skyledger.worker.processes.in_worker import has_child_variables
 from skyledger.worker.processes.inspection import load_stages
 
@@ -71,6 +71,7 @@ class CampaignLoader:
         *,
         allows_in_worker: bool = False,
         stage_names: Collection[str] | None = None,
+        fork_server: ForkServer | None = None,
     ) -> ObservedPipeline:
         """The result has at least the stages `stage_names`, which defaults to all."""
         names = [name for name in spec.stages if stage_names is None or name in stage_names]
@@ -78,39 +79,36 @@ class CampaignLoader:
             if self._pipeline is None or self._pipeline.spec != spec:
                 self._restore_settings()
                 pipeline = await asyncio.to_thread(verify_pipeline, spec, allowed, directory)
-                pipeline = await load_stages(pipeline, names, directory)
-                self._pipeline = await asyncio.to_thread(
-                    self._complete_pipeline, pipeline, directory, variable_key, allows_in_worker
-                )
+                observed = ObservedPipeline(**vars(pipeline))
+                await _load_observed_stages(observed, names, directory, variable_key, fork_server)
+                if allows_in_worker and not has_child_variables():
+                    await asyncio.to_thread(self._import_exclusively, observed)
+                self._pipeline = observed
             loaded = self._pipeline
-        await self.add_stages(loaded, names, directory, variable_key)
+        await self.add_stages(loaded, names, directory, variable_key, fork_server)
         return loaded
 
     async def add_stages(
-        self, pipeline: ObservedPipeline, names: Collection[str], directory: Path | None, variable_key: bytes
+        self,
+        pipeline: ObservedPipeline,
+        names: Collection[str],
+        directory: Path | None,
+        variable_key: bytes,
+        fork_server: ForkServer | None,
     ) -> None:
         """Load those of `names` that `pipeline` lacks. Raises `InputError`."""
         async with self._lock:
             if missing_names := [name for name in names if name not in pipeline.stages]:
-                added = await load_stages(pipeline, missing_names, directory)
-                pipeline.observers.update(
-                    await asyncio.to_thread(build_observers, added, directory, variable_key)
-                )
-                pipeline.stages.update(added.stages)
+                await _load_observed_stages(pipeline, missing_names, directory, variable_key, fork_server)
 
-    def _complete_pipeline(
-        self, pipeline: Pipeline, directory: Path | None, variable_key: bytes, allows_in_worker: bool
-    ) -> ObservedPipeline:
-        observers = build_observers(pipeline, directory, variable_key)
-        if allows_in_worker and not has_child_variables():
-            with self._pool.import_lock:
-                pipeline = self._import_stages(pipeline)
-        return ObservedPipeline(**vars(pipeline), observers=observers)
+    def _import_exclusively(self, pipeline: Pipeline) -> None:
+        with self._pool.import_lock:
+            self._import_stages(pipeline)
 
-    def _import_stages(self, pipeline: Pipeline) -> Pipeline:
+    def _import_stages(self, pipeline: Pipeline) -> None:
         """Import the stages with `in_worker`, for one load only: a later one would inherit their state."""
-        stages, is_first_import = dict(pipeline.stages), self._pool.original_settings is None
-        for name, stage in pipeline.stages.items():
+        stages, is_first_import = pipeline.stages, self._pool.original_settings is None
+        for name, stage in stages.items():
             if not isinstance(stage, FunctionStage) or stage.function or not stage.can_run_in_worker:
                 continue
             if stage.has_import_side_effects:
@@ -132,7 +130,6 @@ class CampaignLoader:
                 except InputError as error:
                     reason = str(error)
             logger.warning("ignoring pipeline.%s.in_worker, because %s", name, reason)
-        return replace(pipeline, stages=stages)
 
     def _find_outdated_module(self) -> str | None:
         """A job in this process would use the module's earlier version."""
@@ -156,3 +153,17 @@ class CampaignLoader:
     def discard_pipeline(self, pipeline: Pipeline | None) -> None:
         if pipeline is self._pipeline:
             self._pipeline = None
+
+
+async def _load_observed_stages(
+    pipeline: ObservedPipeline,
+    names: Collection[str],
+    directory: Path | None,
+    variable_key: bytes,
+    fork_server: ForkServer | None,
+) -> None:
+    """The observers come first, because they see the libraries' import in `fork_server`."""
+    pipeline.observers.update(
+        await asyncio.to_thread(build_observers, pipeline, names, directory, variable_key)
+    )
+    pipeline.stages.update((await load_stages(pipeline, names, directory, job_server=fork_server)).stages)

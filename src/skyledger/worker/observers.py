@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import NamedTuple
@@ -115,11 +115,11 @@ class _ObservedResults(Results):
 
 
 def build_observers(
-    pipeline: Pipeline, directory: Path | None, variable_key: bytes
+    pipeline: Pipeline, names: Iterable[str], directory: Path | None, variable_key: bytes
 ) -> dict[str, StageObserver]:
     """Blocks. Raises `InputError`."""
     observers = {}
-    for name in pipeline.stages:
+    for name in names:
         config = pipeline.spec.stages[name]
         if not config.is_builtin:
             observers[name] = observer = StageObserver(pipeline, name, directory, variable_key)

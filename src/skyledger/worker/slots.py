@@ -22,6 +22,7 @@ from skyledger.worker.function_calls import TIME_SLICE_S
 from skyledger.worker.leases import LeaseState
 from skyledger.worker.observers import Layers, StageObserver, Verdict, get_observer, take_observations
 from skyledger.worker.outbox import Outbox
+from skyledger.worker.processes.child import ForkServer
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.results import Results
 from skyledger.worker.shared_slots import SlotUser
@@ -79,7 +80,9 @@ class _UncheckedResults(NamedTuple):
 
 
 class SlotPool:
-    def __init__(self, context: WorkerContext, outbox: Outbox, listener: SlotListener) -> None:
+    def __init__(
+        self, context: WorkerContext, outbox: Outbox, listener: SlotListener, fork_server: ForkServer
+    ) -> None:
         self._context = context
         self._capacity = WorkerCapacity(context.slot_count, context.resources)
         self._outbox = outbox
@@ -91,6 +94,7 @@ class SlotPool:
             context.slot_count,
             memory_mib=context.resources.memory_mib,
             allows_in_worker=context.allows_in_worker,
+            fork_server=fork_server,
         )
         self._urgent_queue: deque[JobGroup] = deque()
         self._normal_queue: deque[JobGroup] = deque()

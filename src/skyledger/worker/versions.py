@@ -18,6 +18,7 @@ from skyledger.system.errors import InputError
 from skyledger.system.text import truncate_text
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.observers import ObservedPipeline, get_observer
+from skyledger.worker.processes.child import ForkServer
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,8 @@ class VersionTracker:
         self._contradictions: dict[str, Record] = {}
         # The stages that were loaded or leased. An event is set while `pipeline` has its stage.
         self._required_stages = defaultdict[str, asyncio.Event](asyncio.Event)
+        # The load's import leaves the libraries there. The jobs' `AttemptRunner` closes it.
+        self.fork_server = context.shared_runner.fork_server if context.shared_runner else ForkServer()
         self.spec = spec
         self.pipeline: ObservedPipeline | None = None  # Always of `spec`.
         self.problem: str | None = None
@@ -92,8 +95,13 @@ class VersionTracker:
                 context.variable_key,
                 allows_in_worker=context.allows_in_worker,
                 stage_names=names,
+                fork_server=self.fork_server,
             )
             await self._verify_own_files(pipeline, names)
+        except asyncio.CancelledError:
+            if not context.shared_runner:  # There may be no `AttemptRunner` yet.
+                self.fork_server.close()
+            raise
         except (InputError, OSError) as error:
             problem = truncate_text(str(error), MAX_FAILURE_MESSAGE_LENGTH)
             if spec is self.spec and problem != self.problem:
@@ -120,7 +128,9 @@ class VersionTracker:
         context = self._context
         if names := {name for name, is_loaded in self._required_stages.items() if not is_loaded.is_set()}:
             try:
-                await context.loader.add_stages(pipeline, names, context.pipeline_path, context.variable_key)
+                await context.loader.add_stages(
+                    pipeline, names, context.pipeline_path, context.variable_key, self.fork_server
+                )
                 await self._verify_own_files(pipeline, names)
             except (InputError, OSError):
                 return False

@@ -19,7 +19,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
-from skyledger.pipeline.loader import Libraries, Pipeline
+from skyledger.pipeline.loader import Pipeline
+from skyledger.pipeline.own_files import OwnFiles
 from skyledger.protocol.resources import MIB_PER_GB, Resources
 from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE
 from skyledger.software.context import Context
@@ -32,12 +33,11 @@ from skyledger.worker.processes import fork_server, preloading, supervisor
 from skyledger.worker.processes.environment import build_job_environment
 from skyledger.worker.processes.launches import Exit, Launch, Report, ReportRequest, encode_frame, read_frame
 from skyledger.worker.processes.logs import LogCapture
-from skyledger.worker.processes.preloading import Preload
+from skyledger.worker.processes.preloading import IMPORT_TIMEOUT_S, Preload
 from skyledger.worker.processes.timeouts import limit_running_time
 
 CLEANUP_TIMEOUT_S = 60.0  # A process in uninterruptible I/O cannot be killed; its supervisor keeps trying.
 SERVER_EXIT_TIMEOUT_S = 0.2
-IMPORT_TIMEOUT_S = 600.0
 START_TIMEOUT_S = 2 * IMPORT_TIMEOUT_S  # A function's server imports its libraries first.
 STATE_SAMPLE_COUNT = 5
 STATE_SAMPLE_INTERVAL_S = 0.02
@@ -49,7 +49,6 @@ class FunctionProgram(NamedTuple):
 
     pipeline: Pipeline
     stage_name: str
-    libraries: Libraries
     channel: socket.socket
 
 
@@ -184,7 +183,9 @@ class ChildProcess:
 class ForkServer:
     """A server process starts with its first child, and again if it has exited."""
 
-    def __init__(self, *, is_interactive: bool = False) -> None:
+    def __init__(self, *, is_interactive: bool = False, runs_jobs: bool = True) -> None:
+        """Only with `runs_jobs` is a function's server observed, and imports the libraries."""
+        self._runs_jobs = runs_jobs
         self._is_interactive = is_interactive
         # Copies, because a job with `in_worker` may change the originals.
         self._environment, self._search_path = dict(os.environ), list(map(os.path.abspath, sys.path))
@@ -240,15 +241,17 @@ class ForkServer:
             with contextlib.suppress(ConnectionError):
                 return self._server.request_fork(descriptors, function, environment)
             self.close()
-        self._server = _ServerProcess(build_job_environment(self._environment, None), self._search_path)
+        self._server = _ServerProcess(
+            build_job_environment(self._environment, None), self._search_path, self._runs_jobs
+        )
         return self._server.request_fork(descriptors, function, environment)
 
 
 class _ServerProcess:
     """A `fork_server`, and the further one that it has started for each module of functions."""
 
-    def __init__(self, environment: dict[str, str], search_path: list[str]) -> None:
-        self._search_path = search_path
+    def __init__(self, environment: dict[str, str], search_path: list[str], runs_jobs: bool) -> None:
+        self._search_path, self._runs_jobs = search_path, runs_jobs
         requests, server_requests = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with requests, server_requests:
             self._process = subprocess.Popen(
@@ -260,7 +263,7 @@ class _ServerProcess:
             )
             self._requests = requests.dup()
         self._stage_servers: list[_StageServer] = []
-        self._pipeline: Pipeline | None = None
+        self._own_files: OwnFiles | None = None  # Each load of a pipeline has its own.
 
     def close(self) -> None:
         self._close_stage_servers()
@@ -293,14 +296,15 @@ class _ServerProcess:
             self._stage_servers.pop().requests.close()
 
     def _open_stage_server(self, function: FunctionProgram, environment: dict[str, str]) -> _StageServer:
-        pipeline, stage_name, libraries, _ = function
-        if pipeline is not self._pipeline:  # A library may have changed since the previous load.
+        pipeline, stage_name, _ = function
+        if pipeline.own_files is not self._own_files:  # A library may have changed since the previous load.
             self._close_stage_servers()
-            self._pipeline = pipeline
-        context, parent_directory = get_tracing_context(pipeline, stage_name), tempfile.gettempdir()
-        module_name = pipeline.spec.stages[stage_name].module_name
+            self._own_files = pipeline.own_files
+        config, parent_directory = pipeline.spec.stages[stage_name], tempfile.gettempdir()
+        context = get_tracing_context(pipeline, stage_name) if self._runs_jobs else None
+        module_name = config.module_name if self._runs_jobs and not config.is_builtin else ""
         allows_subprocesses = not any(get_signal_check(pipeline, stage_name))
-        key = module_name, libraries, environment, context, allows_subprocesses
+        key = module_name, environment, context, allows_subprocesses
         self._stage_servers = [server for server in self._stage_servers if server.requests.fileno() >= 0]
         if server := next((server for server in self._stage_servers if server.key == key), None):
             return server
@@ -312,7 +316,7 @@ class _ServerProcess:
             _open_pickle(
                 fork_server.ServerLaunch(arguments, environment, context, parent_directory)
             ) as launch,
-            _open_pickle(Preload(module_name, libraries, parent_directory, allows_subprocesses)) as preload,
+            _open_pickle(Preload(module_name, parent_directory, allows_subprocesses)) as preload,
         ):
             self._stage_servers.append(server := _StageServer(requests.dup(), key))
             descriptors = [server_requests.fileno(), launch.fileno(), server.observation_descriptor]

@@ -24,7 +24,7 @@ import numpy.random
 from skyledger.pipeline import ExcludeJob
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.jobs import Batch
-from skyledger.pipeline.loader import CONVERSION_LIBRARY, CallStyle, FunctionStage, load_function
+from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.procfs import read_resident_bytes
@@ -36,12 +36,12 @@ from skyledger.worker.processes.channel import BlockingChannel
 from skyledger.worker.processes.import_state import ImportState
 from skyledger.worker.processes.job_forks import JobForker
 from skyledger.worker.processes.launches import Launch
-from skyledger.worker.processes.library_list import LibraryLister
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
 from skyledger.worker.results import Results
 
+CONVERSION_LIBRARY = "pandas"  # pyarrow imports it, if it is installed, when a job first builds an array.
 # The interval limits the work that concurrent calls lose by sharing a directory.
 WORKSPACE_CHECK_INTERVAL_S = 0.1
 
@@ -52,8 +52,7 @@ class Setup(NamedTuple):
     is_shared: bool = False  # Whether the process runs calls concurrently.
     uses_debugger: bool = False
     isolates_calls: bool = False  # Whether each call starts from the state after the import.
-    # pyarrow imports pandas, if it is installed, when it first converts a list. Each fork would repeat that.
-    imports_pandas: bool = False
+    imports_pandas: bool = False  # Each fork would otherwise repeat the import of `CONVERSION_LIBRARY`.
 
 
 class Inspection(NamedTuple):
@@ -94,7 +93,8 @@ def serve_calls(_launch: Launch, descriptors: list[int]) -> None:
     import_state = ImportState()
     stage = load_function(setup.stage_name, setup.config)
     if setup.imports_pandas:
-        importlib.import_module(CONVERSION_LIBRARY)
+        with contextlib.suppress(ImportError):
+            importlib.import_module(CONVERSION_LIBRARY)
     workspace.start_calls()
     server = _Server(channel, stage, workspace, import_state, setup)
     workspace.reset_child_usage()  # `find_fork_problem` may have forked.
@@ -107,20 +107,19 @@ def _inspect_stages(
     configs: dict[str, StageSpec], workspace: Workspace
 ) -> dict[str, FunctionStage] | InputError:
     settings, stages = read_process_settings(), dict[str, FunctionStage]()
-    lister = LibraryLister(next(iter(configs.values())).module_name)
     for name, config in configs.items():
         try:
             stages[name] = load_function(name, config)
         except InputError as error:
             if not stages:
                 return error
-    libraries, has_side_effects = lister.finish_list(), read_process_settings() != settings
+    has_side_effects = read_process_settings() != settings
     workspace.start_calls()
     has_side_effects |= not workspace.is_reusable
     if not all(config.checks_exit_codes for config in configs.values()):
         has_side_effects |= workspace.has_import_subprocess  # A worker cannot trace its own subprocesses.
     return {
-        name: replace(stage, function=None, has_import_side_effects=has_side_effects, libraries=libraries)
+        name: replace(stage, function=None, has_import_side_effects=has_side_effects)
         for name, stage in stages.items()
     }
 

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
+from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import FunctionStage, Pipeline
 from skyledger.plan.arrays import IntArray
@@ -26,10 +27,11 @@ from skyledger.worker.observers import (
     list_input_paths,
 )
 from skyledger.worker.processes.channel import AsyncChannel
-from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
+from skyledger.worker.processes.child import ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
 from skyledger.worker.processes.launches import Report
 from skyledger.worker.processes.output_memory import check_output_size
+from skyledger.worker.processes.preloading import IMPORT_TIMEOUT_S
 from skyledger.worker.processes.replies import Reply
 from skyledger.worker.processes.shared_inputs import SharedInputMonitor
 from skyledger.worker.processes.signals import build_sigterm_error, check_outside_signals
@@ -101,9 +103,11 @@ class FunctionProcess:
         stage = key.pipeline.stages[key.stage_name]
         assert isinstance(stage, FunctionStage)
         self._isolates_calls = not (
-            stage.config.shares_module_state or key.is_shared or stage.can_run_in_worker
+            stage.config.shares_module_state
+            or key.is_shared
+            or stage.can_run_in_worker
+            or stage.config.is_builtin
         )
-        self._libraries = stage.libraries
         self._signal_names: list[str] = []  # Those from outside since the last reply.
         self._config = key.pipeline.stages[key.stage_name].config
         self._stage_id = key.pipeline.spec.version, key.stage_name
@@ -161,7 +165,7 @@ class FunctionProcess:
     async def _run_child(self, stack: contextlib.AsyncExitStack) -> None:
         channel, child_channel = map(stack.enter_context, socket.socketpair())
         resources, name = self.key.resources, str(self._config.function or self._config.batch_function)
-        program = FunctionProgram(self.key.pipeline, self.key.stage_name, self._libraries, child_channel)
+        program = FunctionProgram(self.key.pipeline, self.key.stage_name, child_channel)
         child = await stack.enter_async_context(
             self._context.fork_server.open_child(name, resources, program)
         )
@@ -203,7 +207,8 @@ class FunctionProcess:
         try:
             async with limit_running_time(IMPORT_TIMEOUT_S), _block_on_disconnect():
                 pipeline, name, _, is_shared = self.key
-                imports_pandas = self._isolates_calls and self._stage_id in self._context.pandas_stages
+                has_tables = config.tables or CATALOG_OUTPUT in config.outputs
+                uses_pandas = bool(has_tables) or self._stage_id in self._context.pandas_stages
                 await channel.send_message(
                     Setup(
                         name,
@@ -211,7 +216,7 @@ class FunctionProcess:
                         is_shared,
                         pipeline.uses_debugger,
                         isolates_calls=self._isolates_calls,
-                        imports_pandas=imports_pandas,
+                        imports_pandas=self._isolates_calls and uses_pandas,
                     )
                 )
                 await channel.wait_for_message()

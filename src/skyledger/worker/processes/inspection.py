@@ -8,9 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from skyledger.pipeline.loader import (
-    CONVERSION_LIBRARY,
     FunctionStage,
-    Libraries,
     Pipeline,
     Stage,
     format_setting,
@@ -20,26 +18,35 @@ from skyledger.pipeline.loader import (
 from skyledger.protocol.resources import Resources, convert_to_mib
 from skyledger.system.errors import InfrastructureError, InputError
 from skyledger.worker.processes.channel import AsyncChannel
-from skyledger.worker.processes.child import IMPORT_TIMEOUT_S, ChildProcess, ForkServer, FunctionProgram
+from skyledger.worker.processes.child import ChildProcess, ForkServer, FunctionProgram
 from skyledger.worker.processes.function_server import Inspection
+from skyledger.worker.processes.preloading import IMPORT_TIMEOUT_S
 from skyledger.worker.processes.timeouts import limit_running_time
 
 
 async def load_stages(
-    pipeline: Pipeline, names: Iterable[str], directory: Path | None, *, is_interactive: bool = False
+    pipeline: Pipeline,
+    names: Iterable[str],
+    directory: Path | None,
+    *,
+    is_interactive: bool = False,
+    job_server: ForkServer | None = None,
 ) -> Pipeline:
-    """Return `pipeline` with the stages `names`. Raises `InputError`."""
+    """Return `pipeline` with the stages `names`. Raises `InputError`.
+
+    The libraries stay imported in `job_server`, for the jobs.
+    """
     stages: dict[str, Stage] = {}
-    with contextlib.closing(ForkServer(is_interactive=is_interactive)) as fork_server:
+    with contextlib.closing(ForkServer(is_interactive=is_interactive, runs_jobs=False)) as own_server:
         for name in names:
             config = pipeline.spec.stages[name]
             if config.command:
                 stages[name] = await asyncio.to_thread(load_command, name, config, directory)
             elif config.is_builtin:
-                stage = await asyncio.to_thread(load_function, name, config)
-                library_names = () if stage.can_run_in_worker else (CONVERSION_LIBRARY,)
-                stages[name] = replace(stage, libraries=Libraries(library_names))
+                stages[name] = await asyncio.to_thread(load_function, name, config)
             else:
+                # `in_worker` depends on the side effects of the libraries too.
+                fork_server = job_server if job_server and not config.in_worker else own_server
                 stages[name] = await inspect_function(pipeline, name, fork_server)
     return replace(pipeline, stages=stages)
 
@@ -52,19 +59,20 @@ async def inspect_function(pipeline: Pipeline, name: str, fork_server: ForkServe
 
 
 async def _inspect_module(pipeline: Pipeline, name: str, fork_server: ForkServer) -> dict[str, FunctionStage]:
-    """Also inspect the other stages that import the same module with the same key `variables`."""
+    """Also inspect the other stages that import the same module with equal `variables` and `in_worker`."""
     config = pipeline.spec.stages[name]
     configs = {name: config} | {
         other_name: other
         for other_name, other in pipeline.spec.stages.items()
         if not other.command
-        and (other.module_name, other.variables) == (config.module_name, config.variables)
+        and (other.module_name, other.variables, other.in_worker)
+        == (config.module_name, config.variables, config.in_worker)
     }
     subject = f"{format_setting(name, config)}: the import"
     resources = Resources(config.cores or 0, convert_to_mib(config.memory_gb))
     channel, child_channel = socket.socketpair()
     with channel, child_channel:
-        program = FunctionProgram(pipeline, name, Libraries(), child_channel)
+        program = FunctionProgram(pipeline, name, child_channel)
         try:
             async with fork_server.open_child(subject, resources, program) as child:
                 child_channel.close()

@@ -30,13 +30,14 @@ class AttemptRunner:
         allows_in_worker: bool = False,
         is_interactive: bool = False,
         keeps_logs: bool = False,
+        fork_server: ForkServer | None = None,
     ) -> None:
-        """If `is_interactive`, children use this process's stdin, stdout and stderr."""
+        """With `is_interactive`, children use this process's standard streams. It closes `fork_server`."""
         self._guard = LoopGuard(is_enabled=allows_in_worker)
         self._hasher = FileHasher()
-        fork_server = ForkServer(is_interactive=is_interactive)
+        self.fork_server = fork_server or ForkServer(is_interactive=is_interactive)
         self._context = ProcessContext(
-            fork_server,
+            self.fork_server,
             reserve_capacity,
             tasks,
             slot_count,
