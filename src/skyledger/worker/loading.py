@@ -77,7 +77,7 @@ class CampaignLoader:
         names = [name for name in spec.stages if stage_names is None or name in stage_names]
         async with self._lock:
             if self._pipeline is None or self._pipeline.spec != spec:
-                self._restore_settings()
+                self.restore_settings()
                 pipeline = await asyncio.to_thread(verify_pipeline, spec, allowed, directory)
                 observed = ObservedPipeline(**vars(pipeline))
                 await _load_observed_stages(observed, names, directory, variable_key, fork_server)
@@ -143,7 +143,7 @@ class CampaignLoader:
                 return path
         return None
 
-    def _restore_settings(self) -> None:
+    def restore_settings(self) -> None:
         if self._pool.original_settings:
             variables, sys.path[:] = self._pool.original_settings
             for name in os.environ.keys() - variables.keys():

@@ -39,6 +39,7 @@ class VersionTracker:
         self._contradictions: dict[str, Record] = {}
         # The stages that were loaded or leased. An event is set while `pipeline` has its stage.
         self._required_stages = defaultdict[str, asyncio.Event](asyncio.Event)
+        context.loader.restore_settings()  # A `ForkServer` copies them.
         # The load's import leaves the libraries there. The jobs' `AttemptRunner` closes it.
         self.fork_server = context.shared_runner.fork_server if context.shared_runner else ForkServer()
         self.spec = spec

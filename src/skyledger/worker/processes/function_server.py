@@ -130,9 +130,9 @@ def _reset_termination_signal() -> None:
 
 
 class _CallMeter:
-    def __init__(self) -> None:
-        self.resident_bytes = read_resident_bytes(os.getpid())
-        self._peak = PeakMeter()
+    def __init__(self, is_fork: bool) -> None:
+        self.resident_bytes = 0 if is_fork else read_resident_bytes(os.getpid())  # A fork leaks nothing.
+        self._peak = PeakMeter(is_fork)
         self._started_at = time.monotonic()
 
     def record_usage(self, results: Results) -> None:
@@ -232,14 +232,14 @@ class _Server(JobHooks):
                 final_results.append(results)
 
         jobs, started_at = StageJobs(self._stage, batch, np.arange(len(batch))), time.monotonic()
-        meter = None if self._is_shared else _CallMeter()
+        meter = None if self._is_shared else _CallMeter(self._forker is not None)
         final_results: list[Results] = []
         try:
             unfinished = await FunctionCall(jobs, accept_results, self).run()
             reply = Reply(call_id, final_results[0] if final_results else None, unfinished)
         except InfrastructureError as error:
             reply = Reply(call_id, None, [], error)
-        self.end_job()
+        self._clean_process()
         if meter and reply.results:  # A generator's concurrent jobs cannot be measured separately.
             meter.record_usage(reply.results)
         add_reply(reply)
@@ -264,12 +264,17 @@ class _Server(JobHooks):
             os._exit(0)
 
     def end_job(self) -> bool:
+        """An isolated call has one job, and `_run_call` cleans up after it."""
+        return not self._isolates_calls and self._clean_process()
+
+    def _clean_process(self) -> bool:
+        """Return whether another job may run in it."""
         self._exit_if_forked()
         if self._is_shared:
             return True
         if self._tasks and len(asyncio.all_tasks()) > len(self._tasks) + 1:  # The job left a task running.
             self._workspace.is_reusable = False
-        return self._workspace.clean_directory() and not self._isolates_calls
+        return self._workspace.clean_directory()
 
     async def _watch_workspace(self) -> None:
         while self._is_shared:

@@ -30,8 +30,10 @@ def count_oom_kills() -> int:
 class PeakMeter:
     """Measures the largest resident set of this process, or of a child that it waits for, from now on."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_new_process: bool) -> None:
         self._children_kib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss
+        if is_new_process:  # A fork inherits no peak.
+            return
         with contextlib.suppress(OSError), open("/proc/self/clear_refs", "wb", buffering=0) as file:
             file.write(b"5")  # Resets the peak.
 
