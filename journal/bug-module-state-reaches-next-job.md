@@ -65,3 +65,7 @@ A module above the instance limit pays for a new child and a partial comparison:
 **Concurrent async calls** still shared a child above 64 slots, and generators from two, so a result depended on the worker's `--slots`.
 They now share only with `shares_module_state` or `in_worker`. Otherwise each call has a fork, up to one for each 20 MiB of the worker's memory, and the log names the key
 (`test_async_call_does_not_see_the_cache_of_a_concurrent_one`). The cost falls on workers with hundreds of sleeping slots, as in the history tests and two benchmarks, which now set the key.
+
+**That broke released pipelines.** A tester (a model) ran plain `async def` functions that only sleep and draw random bytes, on 225 to 1,000 slots. Four cores then had 314 traced processes, and `status` went unanswered for 200 s.
+Such a function has nothing to share, so it needs no key: `stateless.py` walks what it can reach, and admits only constants, plain functions and a short list of libraries, with no store to a global or attribute and no setter's name.
+Comparing snapshots instead would miss a global that a call sets, uses after an `await`, and resets. The list errs towards isolation: any other library may return a cached array.

@@ -173,7 +173,7 @@ def test_shares_module_state_keeps_the_process(install_function, tmp_path, defin
 
 @pytest.mark.slow
 def test_async_call_does_not_see_the_cache_of_a_concurrent_one(install_function, caplog):
-    assert_jobs_succeed(install_function(SCALE_FLAT, "async def", CACHED_FLAT), 6)
+    assert_jobs_succeed(install_function(SCALE_FLAT, "async def", imports=CACHED_FLAT), 6)
     assert caplog.text.count("pipeline.image.shares_module_state = true lets them share one") == 1
 
 

@@ -42,6 +42,7 @@ class FunctionStage:
     function: Callable[[Any], Any] | None  # None unless this process has imported it.
     style: CallStyle
     has_import_side_effects: bool = False  # Whether its import changes the settings of a process.
+    is_stateless: bool = False  # Whether its calls can reach nothing that another call would see.
 
     @property
     def is_cooperative(self) -> bool:
@@ -52,7 +53,8 @@ class FunctionStage:
     def can_share_process(self) -> bool:
         """Whether concurrent calls may have one process, and therefore one copy of each module."""
         config = self.config
-        return self.is_cooperative and (config.shares_module_state or config.in_worker or config.is_builtin)
+        is_declared = config.shares_module_state or config.in_worker or config.is_builtin
+        return self.is_cooperative and (is_declared or self.is_stateless)
 
     @property
     def can_run_in_worker(self) -> bool:

@@ -33,11 +33,12 @@ from skyledger.worker.calls import StageJobs
 from skyledger.worker.failures import InfrastructureError
 from skyledger.worker.function_calls import FunctionCall, JobHooks
 from skyledger.worker.processes.channel import BlockingChannel
-from skyledger.worker.processes.import_state import ImportState
+from skyledger.worker.processes.import_state import ImportState, read_global_generators
 from skyledger.worker.processes.job_forks import JobForker
 from skyledger.worker.processes.launches import Launch
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
+from skyledger.worker.processes.stateless import is_stateless
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
 from skyledger.worker.results import Results
 
@@ -107,6 +108,7 @@ def _inspect_stages(
     configs: dict[str, StageSpec], workspace: Workspace
 ) -> dict[str, FunctionStage] | InputError:
     settings, stages = read_process_settings(), dict[str, FunctionStage]()
+    generator_states = read_global_generators()
     for name, config in configs.items():
         try:
             stages[name] = load_function(name, config)
@@ -118,8 +120,14 @@ def _inspect_stages(
     has_side_effects |= not workspace.is_reusable
     if not all(config.checks_exit_codes for config in configs.values()):
         has_side_effects |= workspace.has_import_subprocess  # A worker cannot trace its own subprocesses.
+    has_seed = read_global_generators() != generator_states  # Each isolated job would draw the same numbers.
     return {
-        name: replace(stage, function=None, has_import_side_effects=has_side_effects)
+        name: replace(
+            stage,
+            function=None,
+            has_import_side_effects=has_side_effects,
+            is_stateless=not has_seed and is_stateless(stage.function),
+        )
         for name, stage in stages.items()
     }
 

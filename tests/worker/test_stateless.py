@@ -1,0 +1,76 @@
+"""R19: without `shares_module_state`, only the calls of a stateless async function share a process."""
+
+import pytest
+
+from skyledger.worker.processes.stateless import is_stateless
+from tests.worker.site import PIPELINE_MODULE
+from tests.worker.test_isolation import assert_jobs_succeed
+
+IMPORTS = "import asyncio, functools, hashlib, os, random, numpy as np, pyarrow as pa, skyledger"
+
+
+def build_function(header, body):
+    namespace = {"__name__": PIPELINE_MODULE}
+    exec(f"{IMPORTS}\n{header}\nasync def image(job):\n    {body}", namespace)
+    return namespace["image"]
+
+
+@pytest.mark.parametrize(
+    ("header", "body"),
+    [
+        ("", "await asyncio.sleep(random.uniform(0, 1)); return {'image': os.urandom(8)}"),
+        (
+            "UNUSED = []",
+            "return pa.table({'sha256': [hashlib.sha256(x.read()).digest() for x in job.inputs]})",
+        ),
+        ("GAINS = (1, 2)\ndef scale(x, gain=GAINS[0]): return x * gain", "a = np.ones(4); a[0] = scale(2)"),
+        (
+            "from asyncio import sleep\nfrom skyledger import ExcludeJob",
+            "await sleep(0); raise ExcludeJob('')",
+        ),
+        ("", "import json; open(os.environ['LOG'], 'a').write(json.dumps(1))"),
+    ],
+)
+def test_function_with_constants_and_known_libraries_is_stateless(header, body):
+    assert is_stateless(build_function(header, body))
+
+
+@pytest.mark.parametrize(
+    ("header", "body"),
+    [
+        ("FLATS = []", "FLATS.append(1)"),
+        ("FLATS = (np.ones(4),)", "FLATS[0][0] = 2"),
+        ("FLATS = {}", "return [lambda: FLATS.clear() for _ in job]"),
+        ("count = 0", "global count; count += 1"),
+        ("@functools.cache\ndef load_flat(): return np.ones(4)", "load_flat().fill(2)"),
+        ("def load_flat(cache={}): return cache", "load_flat()"),
+        ("def load_flat(*, cache={}): return cache", "load_flat()"),
+        ("def build(cache): return lambda: cache\nload_flat = build({})", "load_flat()"),
+        ("def load_flat(): ...\nload_flat.cache = {}", "load_flat.cache.clear()"),
+        ("class Flat: cache = {}", "Flat.cache.clear()"),
+        ("add_flat = [].append", "add_flat(1)"),
+        ("draw = random.Random(1).random", "draw()"),
+        ("import contextlib\n@contextlib.contextmanager\ndef hold(cache=[]): yield cache", "hold()"),
+        ("import logging", "logging.getLogger()"),
+        ("", "import astropy"),
+        ("", "from . import settings"),
+        ("", "np.flat = 1"),
+        ("", "random.seed(job.detector)"),
+        ("from numpy.random import seed as restart", "restart(1)"),
+        ("", "np.seterr(all='raise')"),
+        ("", "os.environ['GAIN'] = '2'"),
+        ("", "os.environ.update(GAIN='2')"),
+        ("from os import environ", "environ.clear()"),
+        ("", "os.chdir('/')"),
+        ("", "globals().update(count=1)"),
+    ],
+)
+def test_function_that_can_reach_state_is_not_stateless(header, body):
+    assert not is_stateless(build_function(header, body))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("header", "is_shared"), [("", True), ("import random; random.seed(1)", False)])
+def test_stateless_calls_share_a_child_unless_the_import_sets_a_seed(install_function, header, is_shared):
+    body = f"assert (os.getpid() == os.getpgrp()) == {is_shared}"  # An isolated call is a fork.
+    assert_jobs_succeed(install_function(body, "async def", header, imports="import os"), 4)
