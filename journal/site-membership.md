@@ -41,8 +41,16 @@ adding stores already needs the same rolling restart. `site add` refuses while a
 - Relayed reports grow with the square of the site count. Above three sites, a poll omits those heard directly within 1 s.
 - A frozen view had no counts for a site that was added later, and the totals omitted one that had left the file.
 
-Two sites with a third, registry-only voter were not built. The fence timer needs a third site's reports, and nothing can be accepted
-while one of two storing sites is away, so that voter would only keep operators' commands working.
+## A site that only votes
+
+It was first left out, because nothing can be accepted while one of two storing sites is away. But without it, losing the one voter loses the ledger, and `site rebuild` is impossible.
+
+| Option | Result |
+| --- | --- |
+| An ordinary site whose stores are always down | About 50 places iterate over the sites to read, offer, repair or count, and each would need an exception. Not built |
+| `load_cluster` moves it out of `sites` | Chosen. Only connections, formation and the deployment commands use `all_sites`, so forgetting it cannot lose a copy |
+
+Its nodes run the ledger and an empty registry group, which keeps stamps, backups and rebuilds unchanged. It sends no reports, so the fence timer never runs; a takeover would only revoke done jobs. The other sites poll its nodes instead.
 
 ## A ledger that is restored to before a rebuild
 

@@ -43,3 +43,13 @@ def test_wrong_addresses_change_nothing(run_command, cluster_path, addresses, me
     text, options = cluster_path.read_text(), [f"--add={address}" for address in addresses]
     result = run_command("cluster", "resize-registry", "lyra", f"--cluster={cluster_path}", *options)
     assert (result.exit_code, message in result.stderr, cluster_path.read_text()) == (2, True, text)
+
+
+def test_only_voting_site_cannot_grow(run_command, cluster_path):
+    cluster_path.write_text(text := f'ledger_sites = ["lyra"]\n{cluster_path.read_text()}')
+    result = run_command("cluster", "resize-registry", "lyra", f"--cluster={cluster_path}", "--add=a:[1-2]")
+    assert (result.exit_code, "only voting site" in result.stderr, cluster_path.read_text()) == (
+        2,
+        True,
+        text,
+    )

@@ -52,3 +52,28 @@ def test_stamp_allows_a_further_site_and_no_other_voters(tmp_path, site):
     for names in ("dabc", "eabcd"):
         with pytest.raises(NodeRefusedError, match="membership cannot change"):
             check_membership(stamp, load_sites(tmp_path, names))
+
+
+ARBITER = '[sites.z]\nregistry = ["z[0-2].invalid:1"]\nstores = []'
+
+
+def test_site_without_stores_votes_and_is_hidden_from_campaigns(tmp_path):
+    cluster = load_sites(tmp_path, "abc", ARBITER)
+    assert (list(cluster.sites), cluster.voting_sites) == (["a", "b", "c"], ("a", "b", "z"))
+    assert cluster.is_ledger_member("z-registry-2") and not cluster.is_ledger_member("c-registry-0")
+    with pytest.raises(InputError, match="only votes; use a or b or c"):
+        cluster.check_site("z")
+
+
+@pytest.mark.parametrize(
+    ("names", "header", "message"),
+    [
+        ("", ARBITER, "only one of three ledger_sites"),
+        ("a", f"{ARBITER}\n{ARBITER.replace('z', 'y')}", "only one of three ledger_sites"),
+        ("abc", f'ledger_sites = ["a", "b", "c"]\n{ARBITER}', "only one of three ledger_sites"),
+        ("ab", f'{ARBITER}\nworkers = [{{ hosts = "w.invalid" }}]', "give it only a registry"),
+    ],
+)
+def test_other_sites_without_stores_are_refused(tmp_path, names, header, message):
+    with pytest.raises(InputError, match=message):
+        load_sites(tmp_path, names, header)

@@ -126,7 +126,8 @@ class SimulatedCluster:
                 self.hosts[name] = StoreHost(
                     name, self.fabric, self.monitor.files.create_disk(name), self._random
                 )
-            self.hosts[name].on_start = self._stalls.record_start
+            if node.site in self.config.sites:
+                self.hosts[name].on_start = self._stalls.record_start
             self.hosts[name].start()
         for site in self.settings.sites:
             self.operators[site] = OperatorClient(self.connect_client(site, Role.OPERATOR), self.config)

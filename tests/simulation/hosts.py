@@ -192,7 +192,7 @@ class RegistryHost(Host):
     def _report_exit(self, process: SimulatedProcess, task: asyncio.Task) -> None:
         """A node of a rebuilt or added site cannot form on a full disk. Its supervisor restarts it."""
         error = None if process.is_killed or task.cancelled() else find_first_error(task.exception())
-        is_new = self._fabric.cluster.sites[self.site].incarnation if error else False
+        is_new = self._fabric.cluster.all_sites[self.site].incarnation if error else False
         if is_new and self.node is None and getattr(error, "errno", None) == errno.ENOSPC:
             self.kill()
             task.get_loop().call_later(1.0, self.start, context=contextvars.Context())

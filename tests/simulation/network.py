@@ -239,7 +239,7 @@ class SimulatedNetwork(Endpoint):
 class SimulatedFabric:
     def __init__(self, cluster: ClusterConfig, random: Random) -> None:
         self.cluster = cluster
-        self.topology = Topology(list(cluster.sites), random)
+        self.topology = Topology(list(cluster.all_sites), random)
         self.byte_counts = self.topology.byte_counts  # By (source site, target site), per hop.
         self.observers: list[Callable[[NetworkEvent], None]] = []
         self.loss_probability = 0.0  # A lost request or reply also resets its connection.

@@ -62,7 +62,7 @@ def replace_node(
         "If that machine is already up, run `skyledger cluster down` there first.",
         "Run `skyledger cluster check`, which names the nodes that still have the old address.",
     ]
-    worker_hosts = {each for group in cluster.sites[node.site].workers for each in group.host_names}
+    worker_hosts = {each for group in cluster.all_sites[node.site].workers for each in group.host_names}
     if node.host in worker_hosts and host not in worker_hosts:
         key = f"sites.{node.site}.workers"
         steps.insert(0, f"If {host} also takes over the workers of {node.host}, change the host in {key}.")

@@ -68,7 +68,7 @@ async def _commit_version(cluster: ClusterConfig, directory: Path, site: str | N
 
 def _issue_missing_certificates(cluster: ClusterConfig, directory: Path) -> None:
     """A later build may have more roles."""
-    for site in cluster.sites:
+    for site in cluster.all_sites:
         is_complete = all(get_certificate_path(directory, site, role).exists() for role in Role)
         if not is_complete and get_key_path(directory, site, AUTHORITY).exists():
             for path in create_certificates(cluster, directory, [site]):

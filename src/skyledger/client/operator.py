@@ -80,6 +80,7 @@ def _select_shares(shares: dict[str, float], graph: BlockGraph, status: Status) 
 
 class OperatorClient:
     def __init__(self, network: Network, cluster: ClusterConfig) -> None:
+        cluster.check_site(network.identity.site)
         self.site = network.identity.site
         self.cluster = cluster
         self._network = network

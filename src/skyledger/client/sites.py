@@ -63,7 +63,7 @@ class SiteChanger:
     def __init__(
         self, client: OperatorClient, site: str, reason: str = "", *, is_dry_run: bool = False
     ) -> None:
-        client.cluster.check_site(site)
+        client.cluster.check_site(site, may_only_vote=True)
         self._client = client
         self._cluster = client.cluster
         self._site = site
@@ -82,13 +82,13 @@ class SiteChanger:
             return SiteChangeResult(record.incarnation, is_changed=False)
         await self._check_cluster_files()
         await self._check_stopped(record.incarnation)
-        incarnation = max(record.incarnation + 1, self._cluster.sites[self._site].incarnation)
+        incarnation = max(record.incarnation + 1, self._cluster.all_sites[self._site].incarnation)
         return await self._commit_change(AddSite(self._site, incarnation))
 
     async def rebuild_site(self, lost_block_count: int = 0) -> SiteChangeResult:
         record = (await self.read_modes()).get_record(self._site)
         # The file is ahead after a restore of the ledger. Machines and site storage may have used its number.
-        latest = max(record.incarnation, self._cluster.sites[self._site].incarnation)
+        latest = max(record.incarnation, self._cluster.all_sites[self._site].incarnation)
         if latest == record.incarnation > 0 and (
             record.awaits_formation or (not record.is_retired and await self._list_running_nodes(latest))
         ):

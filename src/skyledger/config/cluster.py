@@ -109,17 +109,23 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     proxies: tuple[ProxyConfig, ...] = ()
     incarnations: dict[str, Incarnation] = {}  # By node name. `cluster replace-node` raises them (R12.6).
     ledger_sites: tuple[str, ...] | None = None  # Default: the first three. See `voting_sites`.
+    # `load_cluster` moves a site with `stores = []` here. It only votes, so no code for campaigns sees it.
+    ledger_only_sites: dict[str, SiteConfig] = {}
+
+    @property
+    def all_sites(self) -> dict[str, SiteConfig]:
+        return self.sites | self.ledger_only_sites
 
     @cached_property
     def voting_sites(self) -> tuple[str, ...]:
         """R25: the sites whose registry nodes are the ledger's Raft group. The others follow it by RPC."""
         names = list(self.sites)[:LEDGER_SITE_COUNT] if self.ledger_sites is None else self.ledger_sites
-        return tuple(site for site in self.sites if site in names)
+        return tuple(site for site in self.all_sites if site in names)
 
     @cached_property
     def nodes(self) -> dict[str, Node]:
         nodes = {}
-        for site, config in self.sites.items():
+        for site, config in self.all_sites.items():
             for role, addresses in ((Role.REGISTRY, config.registry), (Role.STORE, config.stores)):
                 for index, address in enumerate(addresses):
                     name = f"{site}-{role}-{index}"
@@ -146,7 +152,7 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
         return [node for site in sites for node in self.list_nodes(site, Role.REGISTRY)]
 
     def list_initial_registry_nodes(self, site: str) -> list[str]:
-        return self.list_nodes(site, Role.REGISTRY)[: self.sites[site].initial_registry_count]
+        return self.list_nodes(site, Role.REGISTRY)[: self.all_sites[site].initial_registry_count]
 
     @cached_property
     def ledger_members(self) -> dict[str, list[str]]:
@@ -179,7 +185,8 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     def get_incarnation(self, name: str) -> int:
         """R25.3: a rebuilt site's registry nodes exclude the old machines, as replacements do (R12.6)."""
         node = self.nodes.get(name)
-        site_incarnation = self.sites[node.site].incarnation if node and node.role == Role.REGISTRY else 0
+        is_registry = node and node.role == Role.REGISTRY
+        site_incarnation = self.all_sites[node.site].incarnation if node and is_registry else 0
         return max(self.incarnations.get(name, 0), site_incarnation * NODE_INCARNATIONS_PER_SITE)
 
     def get_pack_copies(self, site: str) -> int:
@@ -199,7 +206,7 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     def compute_digest(self) -> str:
         """Cover what all copies of the file must agree on. The other keys are each site's own settings."""
         shared: list[object] = [self.nodes, {site: self.get_pack_copies(site) for site in self.sites}]
-        if len(self.voting_sites) < len(self.sites):
+        if len(self.voting_sites) < len(self.all_sites):
             shared.append(sorted(self.voting_sites))
         if resized_sites := [site for site, config in self.sites.items() if config.initial_registry_count]:
             shared.append({"resized": sorted(resized_sites)})
@@ -208,9 +215,11 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     def find_proxy(self, site: str, peer_site: str) -> ProxyConfig | None:
         return next((proxy for proxy in self.proxies if {*proxy.sites} == {site, peer_site}), None)
 
-    def check_site(self, site: str) -> None:
-        if site not in self.sites:
-            raise InputError(f"unknown site {site!r}; the cluster file has {', '.join(self.sites)}")
+    def check_site(self, site: str, *, may_only_vote: bool = False) -> None:
+        if site not in self.all_sites:
+            raise InputError(f"unknown site {site!r}; the cluster file has {', '.join(self.all_sites)}")
+        if site not in self.sites and not may_only_vote:
+            raise InputError(f"site {site} has no stores, and only votes; use {' or '.join(self.sites)}")
 
 
 def interleave_nodes(nodes_by_site: Iterable[list[str]]) -> list[str]:
@@ -221,17 +230,17 @@ def interleave_nodes(nodes_by_site: Iterable[list[str]]) -> list[str]:
 def load_cluster(path: str | Path) -> ClusterConfig:
     cluster = load_toml(path, ClusterConfig)
     try:
-        sites = {site: _expand_site(f"sites.{site}", config) for site, config in cluster.sites.items()}
-        cluster = msgspec.structs.replace(cluster, sites=sites)
+        sites = {site: _expand_site(f"sites.{site}", config) for site, config in cluster.all_sites.items()}
+        cluster = msgspec.structs.replace(cluster, sites=sites, ledger_only_sites={})
         _validate_sites(cluster)
         _validate_ledger_sites(cluster)
         _validate_node_addresses(cluster)
         _validate_proxies(cluster)
         if unknown_names := cluster.incarnations.keys() - cluster.nodes.keys():
             raise ValueError(f"incarnations: unknown node {min(unknown_names)!r}")
+        return _separate_ledger_only_site(cluster)
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
-    return cluster
 
 
 def write_cluster(cluster: ClusterConfig, path: str | Path) -> None:
@@ -263,6 +272,20 @@ def _expand_site(key: str, config: SiteConfig) -> SiteConfig:
     )
 
 
+def _separate_ledger_only_site(cluster: ClusterConfig) -> ClusterConfig:
+    if not (separated := {site: config for site, config in cluster.sites.items() if not config.stores}):
+        return cluster
+    for site, config in separated.items():
+        if len(separated) > 1 or len(cluster.voting_sites) == 1 or site not in cluster.voting_sites:
+            raise ValueError(f"sites.{site}.stores: only one of three ledger_sites may have none")
+        if config != SiteConfig(config.registry, (), incarnation=config.incarnation):
+            raise ValueError(f"sites.{site}: a site without stores only votes, so give it only a registry")
+    sites = {site: config for site, config in cluster.sites.items() if config.stores}
+    return msgspec.structs.replace(
+        cluster, sites=sites, ledger_sites=cluster.voting_sites, ledger_only_sites=separated
+    )
+
+
 def _validate_sites(cluster: ClusterConfig) -> None:
     if not 1 <= (site_count := len(cluster.sites)) <= MAX_SITE_COUNT:
         raise ValueError(f"sites: expected 1 to {MAX_SITE_COUNT} sites, got {site_count}")
@@ -276,7 +299,9 @@ def _validate_sites(cluster: ClusterConfig) -> None:
             raise ValueError(f"{key}.registry: expected 3 or 5 addresses, got {len(config.registry)}")
         if config.initial_registry_count == len(config.registry):
             raise ValueError(f"{key}.initial_registry_count: remove it, or list 5 registry addresses")
-        if store_count < MIN_PACK_COPIES:
+        if config.initial_registry_count and cluster.voting_sites == (site,):
+            raise ValueError(f"{key}.initial_registry_count: the ledger's only voting site cannot grow")
+        if 0 < store_count < MIN_PACK_COPIES:
             raise ValueError(f"{key}.stores: expected {MIN_PACK_COPIES} or more addresses, got {store_count}")
         for peer_site in config.link_mbit_s if isinstance(config.link_mbit_s, dict) else ():
             if peer_site == site or peer_site not in cluster.sites:
@@ -295,7 +320,7 @@ def _validate_ledger_sites(cluster: ClusterConfig) -> None:
         if len(cluster.sites) == 2:
             raise ValueError(
                 "sites: with two sites, the ledger cannot survive the loss of either. Add a third site, "
-                f'whose share may be 0, or depend on one: ledger_sites = ["{next(iter(cluster.sites))}"]'
+                f'even with stores = [], or depend on one: ledger_sites = ["{next(iter(cluster.sites))}"]'
             )
         return
     for site in cluster.ledger_sites:

@@ -116,7 +116,7 @@ class ClusterChecker:
         return nodes
 
     def _check_local_files(self) -> None:
-        for site in self._cluster.sites:
+        for site in self._cluster.all_sites:
             site_directory = get_site_directory(self._directory, site)
             for path in site_directory.glob("*.crt"):
                 if problem := self._find_certificate_problem(path.read_bytes()):

@@ -72,7 +72,7 @@ async def choose_incarnation(network: Network, cluster: ClusterConfig, name: str
         except RpcError:
             return 0
 
-    peers = cluster.list_registry_nodes(cluster.sites)
+    peers = cluster.list_registry_nodes(cluster.all_sites)
     incarnations = await asyncio.gather(*(fetch_incarnation(peer) for peer in peers if peer != name))
     incarnation = max(cluster.get_incarnation(name), *incarnations) + 1
     if incarnation > MAX_INCARNATION:

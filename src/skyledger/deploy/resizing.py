@@ -20,6 +20,11 @@ def add_registry_nodes(cluster_path: Path, site: str, patterns: Sequence[str]) -
     config = cluster.sites[site]
     if config.initial_registry_count and sorted(config.registry[old_count:]) == sorted(addresses):
         return False
+    if cluster.voting_sites == (site,):
+        raise InputError(
+            f"{site} is the ledger's only voting site, whose members are fixed, so more nodes would tolerate "
+            "no more lost disks. Form such a cluster with five"
+        )
     if len(config.registry) != old_count:
         raise InputError(
             f"{site} has {len(config.registry)} registry nodes, the maximum; "

@@ -7,6 +7,6 @@ from skyledger.deploy.replacement import edit_cluster_file
 
 
 def write_site_incarnation(cluster_path: Path, site: str, incarnation: int) -> None:
-    if load_cluster(cluster_path).sites[site].incarnation != incarnation:
+    if load_cluster(cluster_path).all_sites[site].incarnation != incarnation:
         with edit_cluster_file(cluster_path) as document:
             document["sites"][site]["incarnation"] = incarnation

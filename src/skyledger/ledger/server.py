@@ -110,7 +110,8 @@ class LedgerServer:
     def _validate_site_change(self, command: ChangeSite) -> None:
         """The conditions that depend on the cluster file, which no entry may read when it is applied."""
         change, voting_sites = command.change, self._cluster.voting_sites
-        self._check_sites([change.site])
+        if change.site not in self._cluster.ledger_only_sites:
+            self._check_sites([change.site])
         if change.site in voting_sites and not isinstance(change, RebuildSite):
             problem = f"{change.site} is one of ledger_sites, which are fixed; it can only be rebuilt"
         elif voting_sites == (change.site,):

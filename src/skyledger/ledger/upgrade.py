@@ -38,7 +38,7 @@ class ClusterUpgrader:
         if version <= self._machine.cluster_version:
             return UpgradeResult(self._machine.cluster_version)
         modes = self._machine.ledger.site_modes
-        sites = [site for site in self._cluster.sites if site not in modes.fenced + modes.silent]
+        sites = [site for site in self._cluster.all_sites if site not in modes.fenced + modes.silent]
         nodes = self._cluster.list_registry_nodes(sites)
         results = await asyncio.gather(*(self._find_blocker(node, version) for node in nodes))
         if blockers := list(filter(None, results)):

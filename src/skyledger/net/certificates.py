@@ -33,7 +33,9 @@ PrivateKey = ec.EllipticCurvePrivateKey
 
 def create_certificates(cluster: ClusterConfig, directory: Path, sites: Sequence[str] = ()) -> list[Path]:
     """Create the missing certificates of `sites` (default: all), and return the paths to distribute."""
-    return [path for site in sites or cluster.sites for path in _create_site_certificates(directory, site)]
+    return [
+        path for site in sites or cluster.all_sites for path in _create_site_certificates(directory, site)
+    ]
 
 
 def issue_authority_certificate(site: str, key: PrivateKey) -> x509.Certificate:

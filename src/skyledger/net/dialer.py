@@ -61,7 +61,8 @@ class Dialer:
             self._tasks.start_task(probe_target())
 
     def has_relay(self, target: Node) -> bool:
-        return target.site != self._credentials.identity.site and len(self._cluster.sites) > 2
+        sites = self._cluster.all_sites if target.role == Role.REGISTRY else self._cluster.sites
+        return target.site != self._credentials.identity.site and len(sites) > 2
 
     async def dial_target(self, target: Node, *, is_relayed: bool) -> OutboundConnection:
         """Return a connection to `target`, or raise `DialError`."""

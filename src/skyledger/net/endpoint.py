@@ -37,7 +37,7 @@ class Endpoint(abc.ABC):
         self.limiter = self._dispatcher.limiter
         self.busy_marker = BusyMarker()
         self.retry_budget = RetryBudget()
-        self.health = {site: SiteHealth() for site in cluster.sites}
+        self.health = {site: SiteHealth() for site in cluster.all_sites}
 
     @abc.abstractmethod
     async def _send_request(

@@ -38,7 +38,7 @@ def format_dns_name(identity: Identity) -> str:
 
 def find_local_site(cluster: ClusterConfig, directory: Path, role: Role) -> str:
     """Return the first site for which `directory` has the private key of `role`."""
-    for site in cluster.sites:
+    for site in cluster.all_sites:
         if get_key_path(directory, site, role).exists():
             return site
     raise InputError(f"no file matches {get_key_path(directory, '*', role)}; run `skyledger cluster init`")
@@ -49,14 +49,16 @@ class Credentials:
 
     def __init__(self, cluster: ClusterConfig, directory: Path, identity: Identity) -> None:
         self.identity = identity
-        authority_paths = {site: get_certificate_path(directory, site, AUTHORITY) for site in cluster.sites}
+        authority_paths = {
+            site: get_certificate_path(directory, site, AUTHORITY) for site in cluster.all_sites
+        }
         authorities = {site: _read_authority(path) for site, path in authority_paths.items()}
         self._issuers = {site: authority["subject"] for site, authority in authorities.items()}
         self.expiry_tracker = ExpiryTracker(describe_certificate(identity.site, identity.role))
         self.expiry_tracker.in_use[
             _parse_expiry(identity.site, AUTHORITY, authorities[identity.site]["notAfter"])
         ] = 1
-        identities = [Identity(site, role) for site in cluster.sites for role in Role]
+        identities = [Identity(site, role) for site in cluster.all_sites for role in Role]
         self._identities = {format_dns_name(each): each for each in identities}
         self.client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, directory, identity)
         self.server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, directory, identity)

@@ -57,7 +57,7 @@ async def open_network(
     pass_to_front_end: Callable[[socket.socket, Hello], None] | None = None,
 ) -> AsyncIterator[Network]:
     """`directory` contains the cluster file. The network listens if `name` is a node of `cluster`."""
-    cluster.check_site(identity.site)
+    cluster.check_site(identity.site, may_only_vote=True)
     if not _PROCESS_NAME.fullmatch(name):
         raise InputError(f"name {name!r} must be 1 to 255 printable ASCII characters without spaces")
     validator = PeerValidator(identity.site, identity.role)

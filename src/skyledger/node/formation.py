@@ -102,10 +102,10 @@ class Formation:
         self._seed = seed
         self._is_seed_used = is_seed_used
         self._random = random
-        self._site_incarnation = cluster.sites[self._node.site].incarnation
+        self._site_incarnation = cluster.all_sites[self._node.site].incarnation
         founders = [
             site
-            for site, each in cluster.sites.items()
+            for site, each in cluster.all_sites.items()
             if not each.incarnation or site in cluster.voting_sites
         ]
         # The nodes that form together with this one.
@@ -216,7 +216,7 @@ class Formation:
     async def _advance_formation(self) -> None:
         discovery, site = Discovery(self._cluster, self._network), self._node.site
         local_stamps = await discovery.poll_sites([site], 1)
-        other_sites = (other for other in self._cluster.sites if other != site)
+        other_sites = (other for other in self._cluster.all_sites if other != site)
         majority_stamps = local_stamps or await discovery.poll_sites(other_sites, 1)
         reports = {node: discovery.reports[node] for node in self._registries if node in discovery.reports}
         if majority_stamps and self._state == FormationState.EMPTY:

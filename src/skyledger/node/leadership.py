@@ -82,7 +82,7 @@ class LeadershipMonitor:
         self._get_disk_failure = get_disk_failure
         stores = [] if group is ledger_group else cluster.list_nodes(self._site, Role.STORE)
         self._stores = stores[:: 1 + len(stores) // MAX_PROBED_STORES]
-        self._targets = [*cluster.list_registry_nodes(cluster.sites), *self._stores]
+        self._targets = [*cluster.list_registry_nodes(cluster.all_sites), *self._stores]
         self._other_targets = [target for target in self._targets if target != node]
         self._backoff = Backoff(*RETRY_RANGE_S)
         self._failed_successor: str | None = None
@@ -245,8 +245,8 @@ class LeadershipMonitor:
             nodes = self._cluster.list_nodes(site, Role.REGISTRY)
             return 2 * len(unreachable_nodes.intersection(nodes)) > len(nodes)
 
-        deficit = Deficit(has_fault, unreachable_site_count=sum(map(lacks_majority, self._cluster.sites)))
-        if self.group is self._ledger_group:
+        deficit = Deficit(has_fault, unreachable_site_count=sum(map(lacks_majority, self._cluster.all_sites)))
+        if self.group is self._ledger_group or not self._stores:
             return deficit  # If a site's leader is in the unreachable minority, that leader hands over.
         store_count = len(set(self._stores) - unreachable_nodes)
         return deficit._replace(

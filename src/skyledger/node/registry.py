@@ -89,7 +89,7 @@ class RegistryNode:
             sites={site: cluster.list_nodes(site, Role.REGISTRY)},
             state_machine=self.registry,
             timing=REGISTRY_TIMING,
-            generation=1 if cluster.sites[site].initial_registry_count else 0,
+            generation=1 if cluster.all_sites[site].initial_registry_count else 0,
             **host,
         )
         self.ledger_group: RaftGroup[Decision] | None = None  # R25: `ledger` stays empty without it.
@@ -119,16 +119,18 @@ class RegistryNode:
             self.ledger,
             self.registry,
         )
-        self._registry_server = RegistryServer(
-            name,
-            cluster,
-            network,
-            self.registry_group,
-            self.registry,
-            self.ledger if self.ledger_group else None,
-            self._spool,
-            self._rejoin_monitor.check_site_state,
-        )
+        self._registry_server: RegistryServer | None = None  # A site that only votes has an empty registry.
+        if site in cluster.sites:
+            self._registry_server = RegistryServer(
+                name,
+                cluster,
+                network,
+                self.registry_group,
+                self.registry,
+                self.ledger if self.ledger_group else None,
+                self._spool,
+                self._rejoin_monitor.check_site_state,
+            )
         self._leadership_monitors = [
             LeadershipMonitor(name, cluster, network, group, self.ledger_group, self._get_disk_failure)
             for group in self._groups

@@ -119,7 +119,8 @@ class RejoinMonitor:
 
     async def _wait_for_copy(self) -> None:
         sequence = await self._read_sequence()
-        while self._registry.ledger.sequence < sequence:
+        has_copy = self._registry.site in self._cluster.sites  # Otherwise the site only votes.
+        while has_copy and self._registry.ledger.sequence < sequence:
             await asyncio.sleep(POLL_INTERVAL_S)
         self.is_rejoining = False
 

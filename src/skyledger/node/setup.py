@@ -27,8 +27,8 @@ def initialize_cluster(cluster_path: Path, site: str | None = None) -> SetupRepo
     """Initialize `site`, or all sites. Existing keys and seeds are never changed."""
     cluster, directory = load_cluster(cluster_path), cluster_path.parent
     if site is not None:
-        cluster.check_site(site)
-    sites = list(cluster.sites) if site is None else [site]
+        cluster.check_site(site, may_only_vote=True)
+    sites = list(cluster.all_sites) if site is None else [site]
     try:
         seed_directories = [path for each in sites for path in _initialize_site(cluster, directory, each)]
         return SetupReport(seed_directories, create_certificates(cluster, directory, sites))

@@ -84,10 +84,10 @@ def check_directory(disk: Disk, cluster: ClusterConfig, name: str) -> None:
     if stamp := read_stamp(disk, name) or read_stamp(disk, name, PREPARED_FILE):
         check_membership(stamp, cluster)
         site = cluster.nodes[name].site
-        if stamp.site_incarnation < cluster.sites[site].incarnation:
+        if stamp.site_incarnation < (incarnation := cluster.all_sites[site].incarnation):
             raise NodeRefusedError(
                 f"the data directory of {name} belongs to incarnation {stamp.site_incarnation} of {site}, "
-                f"but sites.{site}.incarnation is {cluster.sites[site].incarnation}; {EMPTY_DIRECTORY_REMEDY}"
+                f"but sites.{site}.incarnation is {incarnation}; {EMPTY_DIRECTORY_REMEDY}"
             )
     elif has_data(disk):
         raise NodeRefusedError(

@@ -324,7 +324,7 @@ GET_NODE_STATUS = Method(
     type(None),
     NodeStatus,
     (Role.OPERATOR, Role.REGISTRY),
-    _OPERATOR,
+    (Role.OPERATOR, Role.REGISTRY),  # Other sites watch one that only votes.
     is_diagnostic=True,
     allows_readers=True,
 )

@@ -40,7 +40,7 @@ def _check_version(node: str, cluster_version: int) -> None:
 
 class Monitor:
     def __init__(self, config: ClusterConfig) -> None:
-        members = {site: config.list_nodes(site, Role.REGISTRY) for site in config.sites}
+        members = {site: config.list_nodes(site, Role.REGISTRY) for site in config.all_sites}
         self._config = config
         self.registry_disks = {node: RegistryDisk() for nodes in members.values() for node in nodes}
         self.ledger_group = GroupChecker(

@@ -25,11 +25,11 @@ def select_nodes(
     """Return this machine's registry nodes and stores. Non-empty `sites` and `names` each restrict them."""
     hosts = select_hosts(cluster, requested_hosts)
     for site in sites:
-        cluster.check_site(site)
+        cluster.check_site(site, may_only_vote=True)
     nodes = [
         node
         for node in cluster.nodes.values()
-        if node.host in hosts and node.site in (sites or cluster.sites)
+        if node.host in hosts and node.site in (sites or cluster.all_sites)
     ]
     if unknown_names := set(names).difference(node.name for node in nodes):
         raise InputError(
@@ -40,7 +40,7 @@ def select_nodes(
 
 def get_storage_url(cluster: ClusterConfig, node: Node) -> str | None:
     """A site's storage is copied once, with its first store."""
-    is_first_store = node.name == cluster.list_nodes(node.site, Role.STORE)[0]
+    is_first_store = node.name in cluster.list_nodes(node.site, Role.STORE)[:1]
     return cluster.sites[node.site].storage if is_first_store else None
 
 

@@ -30,9 +30,8 @@ class NodeHealthMonitor:
         self._front_end_times = dict.fromkeys(
             context.cluster.list_nodes(context.site, Role.STORE), get_time()
         )
-        self._last_report_times = dict.fromkeys(
-            context.cluster.list_nodes(context.site, Role.REGISTRY), get_time()
-        )
+        sites = [context.site, *context.cluster.ledger_only_sites]  # The latter have no leader to report.
+        self._last_report_times = dict.fromkeys(context.cluster.list_registry_nodes(sites), get_time())
         self._network = context.network
         self._statuses: dict[str, NodeStatus] = {}  # Has only the nodes that answered the last poll.
         self._unready_since: dict[str, float] = {}  # The nodes that are down, or restoring their data.
@@ -44,11 +43,12 @@ class NodeHealthMonitor:
             self._context.run_on_events(partial(self._poll_node, node))
 
     def get_follower_lags(self) -> FollowerLags:
+        nodes = self._context.cluster.nodes
         return {
             name: group.follower_lags
-            for status in self._statuses.values()
+            for node, status in self._statuses.items()
             for name, group in status.get_groups().items()
-            if group.follower_lags
+            if group.follower_lags and (group is status.ledger or nodes[node].site == self._context.site)
         }
 
     async def _record_front_ends(self) -> float:
