@@ -12,7 +12,7 @@ No check in the store helps, because the suspension can follow the check. Either
 | **A presigned request whose expiry is fixed before the confirmation** | Yes. No key or format changes, and it also covers a request that a proxy delays, and a key that the new history writes again |
 
 The store reads the server's `Date` header, confirms the history, and signs each deletion as of that date, valid for 10 s. Its own clock takes no part, so stopping or skewing it changes nothing.
-`cluster restore` takes a deadline in the same way, sleeps 15 s, and sends a deletion with it. The server's refusal is the evidence that every earlier deadline has passed.
+`cluster restore` takes a deadline in the same way, and deletes an unused key with it, at once and again after 15 s. The first shows that it has the permission, which a second reader (a model) found unchecked. The server's refusal is the evidence that every earlier deadline has passed.
 A server without authentication accepts that deletion, so the restore refuses and names the cause. Its stores still delete, as before.
 
 boto3's `generate_presigned_url` was not used: it signs with the local clock, so a store that is 10 s ahead could never delete. A subclass of its signer takes the time instead.

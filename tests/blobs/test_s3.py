@@ -96,8 +96,6 @@ def test_server_refuses_a_deletion_after_its_deadline(is_versioned):
 
 @pytest.mark.slow
 def test_restore_waits_until_the_server_refuses_earlier_deletions(monkeypatch):
-    for module in (s3, trees):
-        monkeypatch.setattr(module, "DELETION_LIFETIME_S", 1)
     monkeypatch.setattr(trees, "MAX_SERVER_CLOCK_SKEW_S", 0.1)
     storage, (file, contents) = SiteStorage(StorageAddress(f"s3://{BUCKET}", "id/lyra"), 0.0), make_file(100)
     prefix = encode_prefix(file, contents)

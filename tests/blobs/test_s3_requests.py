@@ -148,6 +148,12 @@ def test_restore_refuses_a_server_that_accepts_an_expired_deletion(server, monke
         trees.StorageTree("s3://bucket", "id", "lyra", 0).wait_for_deletions_to_expire()
 
 
+def test_restore_takes_no_missing_permission_for_an_expiry(server):
+    server.replies = [DATED_LISTING, *[build_error(403, "AccessDenied")] * 2]
+    with pytest.raises(PermissionError, match="AccessDenied"):
+        trees.StorageTree("s3://bucket", "id", "lyra", 0).wait_for_deletions_to_expire()
+
+
 def test_unversioned_bucket_gets_no_request_about_versions(server):
     blobs = open_blob_store("s3://bucket", 1)
     blobs.put_blob("key", [], 0)

@@ -116,6 +116,7 @@ class StorageTree:
         """R16.3: return once the server refuses every deletion that a leader confirmed before this call."""
         if isinstance(self._blobs, ExpiringDeletions):
             deadline = self._blobs.fetch_deadline(unused_key := f"{self._prefix}/expired-deletion")
+            self._blobs.delete_blob(unused_key, deadline)  # A missing permission would look like the expiry.
             time.sleep(DELETION_LIFETIME_S + MAX_SERVER_CLOCK_SKEW_S)
             with suppress(PermissionError):
                 self._blobs.delete_blob(unused_key, deadline)
