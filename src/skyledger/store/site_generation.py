@@ -9,7 +9,7 @@ import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.site_storage import REVIEW_GENERATION, GenerationChange, GenerationVote
 from skyledger.protocol.storage import RetentionUpdate
 from skyledger.store.site_monitor import MAX_WITNESSES, WITNESS_TIMEOUT_S, StorageMonitor
@@ -32,7 +32,8 @@ class GenerationTracker:
         self._requested_changes = asyncio.Queue[GenerationChange](1)
 
     def register_handlers(self, network: Network) -> None:
-        network.register_handler(REVIEW_GENERATION, self._review_change)
+        run_reads = self._monitor.run_unless_hung
+        network.register_handler(REVIEW_GENERATION, lambda _, change: run_reads(self._review_change(change)))
 
     def apply_update(self, update: RetentionUpdate, sent_at: float) -> None:
         self._generation, self._valid_until = update.storage_generation, sent_at + update.admission_s
@@ -92,7 +93,7 @@ class GenerationTracker:
         except RpcError as error:
             return GenerationVote.OBJECT if error.is_overload else GenerationVote.APPROVE
 
-    async def _review_change(self, _caller: Identity, change: GenerationChange) -> GenerationVote:
+    async def _review_change(self, change: GenerationChange) -> GenerationVote:
         if self._monitor.is_rejected:
             return GenerationVote.ABSTAIN
         if await self._find_failure(change.following) and not await self._find_failure(change.previous):

@@ -1,15 +1,21 @@
 """Detects that a store cannot read its site's storage."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from typing import Any, TypeVar
 
 from skyledger.blobs.interface import ThrottledError
+from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.store.site_storage import SiteStorage
-from skyledger.system.disk_monitor import CallMonitor
+from skyledger.system.deadlines import start_child_task
+from skyledger.system.disk_monitor import CHECK_INTERVAL_S, STALL_TIMEOUT_S, CallMonitor
+
+ResultT = TypeVar("ResultT")
 
 MAX_FAILED_CHECKS = 3  # Consecutive ones. S3 answers a small share of all requests with an error.
 MAX_THROTTLED_CHECKS = 30
-WITNESS_TIMEOUT_S = 10.0
+WITNESS_TIMEOUT_S = 4.5 * STALL_TIMEOUT_S  # For four reads in sequence from storage that is slow but works.
 MAX_WITNESSES = 4  # With the store itself, these outvote two hosts with an old copy.
 
 
@@ -37,6 +43,18 @@ class StorageMonitor(CallMonitor):
     def view_failure(self) -> str | None:
         """Why this host may see another copy of the storage than the site's."""
         return "; ".join(filter(None, (self.mount_failure, self.generation_failure))) or None
+
+    async def run_unless_hung(self, reads: Coroutine[Any, Any, ResultT]) -> ResultT:
+        """Answer as a witness. The caller cannot tell slow storage from hung storage, but this store can."""
+        task, timeout_s = start_child_task(reads), STALL_TIMEOUT_S
+        try:
+            while not (await asyncio.wait([task], timeout=timeout_s))[0]:
+                if self.is_hung:
+                    raise RpcError(ErrorCode.EXPIRED, f"{self.store}: {self.failure}")
+                timeout_s = CHECK_INTERVAL_S
+            return task.result()
+        finally:
+            task.cancel()
 
     def _get_progress(self, method: str) -> int:
         """Other machines' writes can delay an fsync for long, so storage that answers reads is only busy."""

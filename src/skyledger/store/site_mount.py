@@ -12,7 +12,7 @@ from random import Random
 from msgspec.structs import replace
 
 from skyledger.blobs.interface import ThrottledError
-from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.site_storage import DESCRIBE_MOUNT, FIND_FILES, MountReport, Probe, StorageAddress
 from skyledger.store.concurrency import split_batches
@@ -52,8 +52,9 @@ class MountVerifier:
 
     def register_handlers(self, network: Network) -> None:
         self.generations.register_handlers(network)
-        network.register_handler(DESCRIBE_MOUNT, self._describe_mount)
-        network.register_handler(FIND_FILES, lambda _caller, files: self._find_files(files))
+        run_reads = self._monitor.run_unless_hung
+        network.register_handler(DESCRIBE_MOUNT, lambda _, address: run_reads(self._describe_mount(address)))
+        network.register_handler(FIND_FILES, lambda _, files: run_reads(self._find_files(files)))
 
     async def run(self, request_repair: Callable[[], None]) -> None:
         while True:
@@ -147,7 +148,7 @@ class MountVerifier:
         verified_mounts = {get_mount(store) for store, report in reports.items() if report.is_verified}
         return len(verified_mounts), len(set(map(get_mount, reports)))
 
-    async def _describe_mount(self, _caller: Identity, address: StorageAddress) -> MountReport:
+    async def _describe_mount(self, address: StorageAddress) -> MountReport:
         if address != self._storage.address:
             raise RpcError(
                 ErrorCode.UNAVAILABLE, f"{self._probe.store} has another cluster id or storage URL"

@@ -65,6 +65,7 @@ class CallMonitor(abc.ABC):
 
     def __init__(self, device: str) -> None:
         self.failure: str | None = None  # The cause, for as long as the disk is unusable.
+        self.is_hung = False
         self.free_bytes: int | None = None  # At the latest probe. None if the device has no known limit.
         self.listeners: list[Callable[[], None]] = []  # Called after each change of `failure`.
         self._device = device
@@ -111,7 +112,7 @@ class CallMonitor(abc.ABC):
             self._return_counts[method] += 1
 
     def _check_calls(self, elapsed_s: float) -> None:
-        failure = self._probe_error
+        failure, self.is_hung = self._probe_error, False
         self._timed_calls = {
             call_id: self._timed_calls.get(call_id) or _Call(method, self._get_progress(method))
             for call_id, method in self._running_methods.copy().items()  # Threads modify the original.
@@ -121,7 +122,8 @@ class CallMonitor(abc.ABC):
             call.stalled_s = call.stalled_s + elapsed_s if progress == call.progress else 0.0
             call.progress = progress
             call.age_s += elapsed_s
-            if failure is None and (call.stalled_s > STALL_TIMEOUT_S or call.age_s > CALL_TIMEOUT_S):
+            self.is_hung |= call.stalled_s > STALL_TIMEOUT_S or call.age_s > CALL_TIMEOUT_S
+            if self.is_hung and failure is None:
                 failure = (
                     f"{self._device} hangs: a {call.method} call has waited for over {STALL_TIMEOUT_S:g} s"
                 )
