@@ -134,7 +134,7 @@ class SimulatedNetwork(Endpoint):
         if connection.queued_bytes < MAX_QUEUED_BYTES:
             self._transmit_request(connection, method, message, None)
 
-    def set_keepalives(self, method, messages, delay_s) -> None:
+    def set_keepalives(self, method, messages, delay_s, interval_s=0.0) -> None:
         """Callbacks take no time here, so no keepalive is ever due."""
 
     def _transmit_request(

@@ -16,6 +16,7 @@ from skyledger.net.limiter import SMOOTHING_FACTOR
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, RELAY_POLLS, PollBatch, RelayedPoll
 from skyledger.protocol.work import (
+    MIN_HOLD_S,
     POLL_WORK,
     REPORT_TIMEOUT_S,
     REPORT_WORK,
@@ -48,6 +49,7 @@ class FrontEnd:
         self._held_calls: dict[str, asyncio.Future[str | None]] = {}  # By worker. A result is a refusal.
         self._has_changes = asyncio.Event()
         self._has_stores = False
+        self._down_stores: tuple[str, ...] = ()
         self._loop_delay_s = 0.0
         self._expiry_due_at = math.inf
         self._leader_lost_at: float | None = -math.inf  # A store of another cluster never finds one (R13).
@@ -70,7 +72,8 @@ class FrontEnd:
         set_disconnection_callback(partial(self._handle_disconnection, record, record.poll_count))
         if self._workers.changed_at:
             self._has_changes.set()
-        if record.reply is None and not request.is_final:
+        poll_count = record.poll_count
+        if record.reply is None and not request.is_final and not self._has_news(record):
             loop = asyncio.get_running_loop()
             call = self._held_calls[request.worker] = loop.create_future()
             timer = loop.call_later(min(request.hold_s, MAX_HOLD_S), _set_result, call, None)
@@ -85,8 +88,10 @@ class FrontEnd:
                         self._workers.record_disconnection(record, get_time())
         if record.reply is None:
             self._check_leader()
+        if record.poll_count == poll_count:  # The worker ignores the reply to any earlier call.
+            record.down_stores = self._down_stores
         accepts_results = self._has_stores and self._leader_lost_at is None
-        return FrontEndReply(self._workers.hold_s, record.reply, accepts_results)
+        return FrontEndReply(self._workers.hold_s, record.reply, accepts_results, self._down_stores)
 
     def _handle_disconnection(self, record: WorkerRecord, poll_count: int) -> None:
         """A later poll has used another connection. A silent worker may be cut off, or have moved."""
@@ -122,6 +127,7 @@ class FrontEnd:
             due_at = self._expiry_due_at = get_time() + EXPIRY_INTERVAL_S
             await asyncio.sleep(EXPIRY_INTERVAL_S)
             self._loop_delay_s = max(get_time() - due_at, (1 - SMOOTHING_FACTOR) * self._loop_delay_s)
+            self._workers.record_loop_delay(get_time() - due_at)
             self._workers.expire_workers(due_at)
             if self._workers.changed_at:
                 self._has_changes.set()
@@ -163,9 +169,20 @@ class FrontEnd:
         response = await self._leader.call_once(RELAY_POLLS, batch, timeout_s=REPORT_TIMEOUT_S)
         self._leader_lost_at, self._reports.batch_interval_s = None, response.batch_interval_s
         self._has_stores = response.has_stores
+        self._announce_down_stores(response.down_stores)
         self._backoff.reset_delay()
         for relayed in filter(workers.record_reply, response.iterate_replies()):
             self._release_call(relayed.worker, relayed.reply if isinstance(relayed.reply, str) else None)
+
+    def _announce_down_stores(self, stores: tuple[str, ...]) -> None:
+        previous_stores, self._down_stores = self._down_stores, stores
+        for worker in self._held_calls if stores != previous_stores else ():
+            if (record := self._workers.records.get(worker)) and self._has_news(record):
+                self._release_call(worker)
+
+    def _has_news(self, record: WorkerRecord) -> bool:
+        """With the shortest `hold_s`, a worker's own timeouts are shorter than the leader's."""
+        return record.down_stores != self._down_stores and self._workers.hold_s > MIN_HOLD_S
 
 
 def _set_result(call: asyncio.Future[str | None], refusal: str | None) -> None:

@@ -6,11 +6,14 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from skyledger.net.limiter import SMOOTHING_FACTOR
 from skyledger.protocol.frontend import MAX_BATCH_SIZE, RelayedPoll, RelayedReply, WorkerStatus, take_batch
 from skyledger.protocol.work import MIN_HOLD_S, HeldLease, PollReply, PollRequest, compute_worker_timeout
 
 HEARTBEATS_PER_S = 250  # All workers together then cost the front end about 3% of a core.
 MAX_HOLD_S = 20.0
+SLOW_LOOP_DELAY_S = 0.005  # The rate of heartbeats falls in proportion to any higher mean delay of timers.
+MAX_COUNTED_DELAY_S = 0.5  # One pause of the process does not show that it lacks CPU time.
 
 
 @dataclass(slots=True)
@@ -22,6 +25,7 @@ class WorkerRecord:
     is_connected: bool = True
     is_silent: bool = False
     reply: PollReply | None = None
+    down_stores: tuple[str, ...] = ()  # As in the latest response.
 
     @property
     def status(self) -> WorkerStatus:
@@ -57,11 +61,17 @@ class WorkerTable:
         self.changed_at: dict[str, float] = {}  # The workers to send to the leader, oldest first.
         # The workers that were known when the session started, and have not been sent in it yet.
         self.unsent_workers: set[str] = set()
+        self._mean_loop_delay_s = 0.0
 
     @property
     def hold_s(self) -> float:
         """The time between a worker's heartbeats."""
-        return min(max(len(self.records) / HEARTBEATS_PER_S, MIN_HOLD_S), MAX_HOLD_S)
+        heartbeats_per_s = HEARTBEATS_PER_S / max(1.0, self._mean_loop_delay_s / SLOW_LOOP_DELAY_S)
+        return min(max(len(self.records) / heartbeats_per_s, MIN_HOLD_S), MAX_HOLD_S)
+
+    def record_loop_delay(self, delay_s: float) -> None:
+        change_s = min(max(delay_s, 0.0), MAX_COUNTED_DELAY_S) - self._mean_loop_delay_s
+        self._mean_loop_delay_s += SMOOTHING_FACTOR * change_s
 
     def record_poll(self, request: PollRequest, now: float) -> WorkerRecord | None:
         """Return None if a later poll has arrived. A repeated poll is a heartbeat, and changes nothing."""

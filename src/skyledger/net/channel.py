@@ -131,7 +131,10 @@ class Channel:
         if self._has_fallback or self._is_detour:
             timeout_ticks += REMOTE_DIAL_TICKS
         dial_ended, silence = self._dial_ended, liveness.SilenceCounter(get_time())
-        while silence.count_tick(get_time(), self._health.busy_at) <= timeout_ticks:
+        while (
+            silence.skip_tick(self._health.get_timeout_factor())
+            or silence.count_tick(get_time(), self._health.busy_at) <= timeout_ticks
+        ):
             self.used_at = get_time()
             await asyncio.wait([dial_ended], timeout=liveness.TICK_S)
             if dial_ended.done():

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import random
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
@@ -31,11 +31,13 @@ class Dialer:
         validator: PeerValidator,
         connector: Connector,
         tasks: TaskSet,
+        get_timeout_factor: Callable[[Node], float],
         protocol: str = "",
     ) -> None:
         """`protocol` makes the target's listener pass probes to the process that has the connections."""
         self._probe_request = PROBE + protocol.encode()
         self._tasks = tasks
+        self._get_timeout_factor = get_timeout_factor
         self._validator = validator
         self._cluster = cluster
         self._credentials = credentials
@@ -45,13 +47,14 @@ class Dialer:
 
     def get_health(self, target: Node, *, is_relayed: bool = False) -> PathHealth:
         if (key := (target.name, is_relayed)) not in self._health:
-            self._health[key] = PathHealth() if is_relayed else PathHealth(partial(self._start_probe, target))
+            callbacks = partial(self._start_probe, target), partial(self._get_timeout_factor, target)
+            self._health[key] = PathHealth() if is_relayed else PathHealth(*callbacks)
         return self._health[key]
 
     def _start_probe(self, target: Node) -> None:
         async def probe_target() -> None:
             with contextlib.suppress(DialError, TimeoutError):
-                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                async with asyncio.timeout(PROBE_TIMEOUT_S * health.get_timeout_factor()):
                     if await self._connector.exchange_bytes(target, self._probe_request) == BUSY:
                         health.busy_at = get_time()
             health.is_probing = False

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Coroutine
+from collections.abc import Collection, Coroutine
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -41,6 +41,16 @@ class SiteHealth:
         self._failed_stores: set[str] = set()  # Since the last reply of any store.
         self._reads: set[asyncio.Task[Any]] = set()
         self._silent_since = 0.0
+        self._timeout_factor = 1.0
+        self._down_stores: Collection[str] = ()
+
+    def set_leader_view(self, timeout_factor: float, down_stores: Collection[str]) -> None:
+        """R15.2: a worker of a large fleet leaves it to the leader to detect `down_stores` early."""
+        self._timeout_factor, self._down_stores = timeout_factor, down_stores
+
+    def get_timeout_factor(self, store: str) -> float:
+        """Return the factor on the time until a silent `store` is pinged, probed and given up."""
+        return 1.0 if store in self._down_stores else self._timeout_factor
 
     def record_failure(self, store: str, sent_at: float, reason: str) -> None:
         """Calls that were in flight together count as one failure."""

@@ -5,6 +5,8 @@ import logging
 import math
 import resource
 import ssl
+import time
+from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -30,10 +32,41 @@ CONNECTION_DESCRIPTOR_SHARE = 0.8  # The rest is for files, and for callers othe
 EVICTION_INTERVAL_S = 1.0
 EVICTION_SHARE = 0.125
 MAX_QUEUED_REPLY_BYTES = 32 << 20  # A connection with more unsent bytes reads no further request.
+WORKER_SLICE_S = 0.005
 
 
 def _compute_connection_limit() -> int:
     return int(CONNECTION_DESCRIPTOR_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+
+
+class WorkerInputQueue:
+    """R15.2: limits the workers' share of each loop iteration, so no heartbeat waits for a whole fleet."""
+
+    def __init__(self) -> None:
+        self._connections: deque[InboundConnection] = deque()
+        self._deadline: float | None = None  # Of the current iteration, if it has had input from a worker.
+
+    def defer_input(self, connection: "InboundConnection") -> bool:
+        """Return whether `connection` must keep its input until `process_deferred_input` is called."""
+        if self._deadline is None:
+            self._start_slice()
+        elif self._connections or time.monotonic() > self._deadline:
+            self._connections.append(connection)
+            return True
+        return False
+
+    def _start_slice(self) -> float:
+        asyncio.get_running_loop().call_soon(self._end_slice)
+        self._deadline = time.monotonic() + WORKER_SLICE_S
+        return self._deadline
+
+    def _end_slice(self) -> None:
+        self._deadline = None
+        deadline = self._start_slice() if self._connections else 0.0
+        while self._connections:
+            self._connections.popleft().process_deferred_input()
+            if time.monotonic() > deadline:
+                return
 
 
 @dataclass
@@ -47,6 +80,7 @@ class ServerState:
     tasks: TaskSet
     connections: set["InboundConnection"] = field(default_factory=set)
     handshakes: dict["InboundConnection", float] = field(default_factory=dict)  # Start times, ascending.
+    worker_inputs: WorkerInputQueue = field(default_factory=WorkerInputQueue)
     evicted_at: float = -math.inf
     max_connection_count: int = field(default_factory=_compute_connection_limit)
     rejection_log: RateLimitedLog = field(default_factory=lambda: RateLimitedLog(logger))
@@ -93,6 +127,7 @@ class InboundConnection(FrameStream):
         self._calls: dict[int, ServerCall] = {}  # By call id, until the response.
         self._notifier = DisconnectionNotifier()
         self._is_reading_paused = False
+        self._deferred_input = b""
         self._responded_at = self.active_at = self._loop.time()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -100,6 +135,18 @@ class InboundConnection(FrameStream):
         self._server.connections.add(self)
         self._server.handshakes[self] = get_time()
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._check_handshake)
+
+    def data_received(self, data: bytes) -> None:
+        is_worker = self.peer is not None and self.peer.role is Role.WORKER
+        if self._deferred_input or (is_worker and self._server.worker_inputs.defer_input(self)):
+            self._deferred_input += data
+            self._handle_flush()
+        else:
+            super().data_received(data)
+
+    def process_deferred_input(self) -> None:
+        data, self._deferred_input = self._deferred_input, b""
+        super().data_received(data)
 
     def connection_lost(self, exc: Exception | None) -> None:
         if (
@@ -111,7 +158,7 @@ class InboundConnection(FrameStream):
     @property
     def is_idle_worker(self) -> bool:
         is_worker = self.peer is not None and self.peer.role == Role.WORKER
-        return is_worker and not (self._calls or self.queued_bytes)
+        return is_worker and not (self._calls or self.queued_bytes or self._deferred_input)
 
     def resume_writing(self) -> None:
         super().resume_writing()
@@ -145,7 +192,9 @@ class InboundConnection(FrameStream):
         self._handle_flush()
 
     def _handle_flush(self) -> None:
-        if self._is_reading_paused != (self.queued_bytes >= MAX_QUEUED_REPLY_BYTES):
+        if self._is_reading_paused != (
+            bool(self._deferred_input) or self.queued_bytes >= MAX_QUEUED_REPLY_BYTES
+        ):
             self._is_reading_paused = not self._is_reading_paused
             (self.transport.pause_reading if self._is_reading_paused else self.transport.resume_reading)()
 

@@ -30,6 +30,7 @@ class Keepalives(NamedTuple):
     due_at: float  # In `time.monotonic()`, because the loop's own clock stands still during an iteration.
     method: Method[Any, None]
     messages: Mapping[str, Any]  # By target.
+    interval_s: float = 0.0  # The least time between two repetitions.
 
 
 class LoopProbe:
@@ -84,11 +85,13 @@ class KeepaliveSender:
     def _send_due_messages(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._send_due_messages)
         now, items = time.monotonic(), list(self._table.values())
-        is_late = any(item.messages and item.due_at < now for item in items)
+        is_late = any(
+            item.messages and max(item.due_at, self._sent_at + item.interval_s) < now for item in items
+        )
         previous, self._sample = self._sample, self._probe.take_sample() if is_late else None
         if previous not in (None, self._sample) if is_late else now - self._sent_at > IDLE_INTERVAL_S:
             self._sent_at = now
-            for _, method, messages in items:
+            for _, method, messages, _ in items:
                 for target, message in messages.items():
                     self._network.send(target, method, message)
 

@@ -11,6 +11,7 @@ import logging
 import math
 import resource
 import socket
+import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -31,6 +32,7 @@ CLIENT_HELLO_BYTES = 4096
 ACCEPT_RETRY_DELAY_S = 0.1
 ADMISSION_RETRY_DELAY_S = 0.01
 HANDSHAKES_PER_ITERATION = 16  # Established connections are served in between.
+MAX_ITERATION_S = 0.1  # After a longer one, half as many handshakes start.
 MAX_QUEUE_DELAY_S = 10.0  # A worker waits for `liveness.MAX_BUSY_TICKS`, which must be longer.
 MAX_QUEUED_HANDSHAKES = 512
 MAX_DESCRIPTOR_SHARE = 0.9  # Above it, queued handshakes would leave no descriptor for files.
@@ -63,6 +65,7 @@ class HandshakeQueue:
         self._create_protocol = create_protocol
         self._can_admit_worker = can_admit_worker
         self._evict_handshakes = evict_handshakes
+        self._batch_size = HANDSHAKES_PER_ITERATION
         self._starting_count = 0  # Handshakes whose protocol may not exist yet.
         self._other_arrivals: deque[socket.socket] = deque()  # Like `_arrivals`, for other callers.
         self._arrivals: deque[socket.socket] = deque()  # Workers that the event loop has not seen yet.
@@ -110,19 +113,21 @@ class HandshakeQueue:
         with contextlib.suppress(OSError):
             client.send(BUSY)  # Sent by the listener's thread, BUSY would keep workers at a hung event loop.
         if not self._workers:
-            self._loop.call_soon(self._admit_workers)
+            self._loop.call_soon(self._admit_workers, time.monotonic())
         self._workers.append((self._loop.time() + MAX_QUEUE_DELAY_S, client))
 
-    def _admit_workers(self) -> None:
+    def _admit_workers(self, due_at: float) -> None:
+        is_late, size = time.monotonic() - due_at > MAX_ITERATION_S, self._batch_size
+        self._batch_size = max(size // 2, 1) if is_late else min(size + 1, HANDSHAKES_PER_ITERATION)
         workers, admitted_count = self._workers, 0
-        while workers and admitted_count < HANDSHAKES_PER_ITERATION:
+        while workers and admitted_count < self._batch_size:
             deadline, client = workers.popleft()
             max_count = compute_unauthenticated_limit(client.fileno()) - 1 - self._starting_count
             if deadline < self._loop.time():
                 self._refuse_worker(client, REFUSED)
             elif max_count < 0 or not self._evict_handshakes(max_count, MIN_HANDSHAKE_AGE_S):
                 workers.appendleft((deadline, client))
-                self._loop.call_later(ADMISSION_RETRY_DELAY_S, self._admit_workers)
+                self._loop.call_later(ADMISSION_RETRY_DELAY_S, self._admit_workers, time.monotonic())
                 return
             elif not self._can_admit_worker():
                 self._refuse_worker(client, b"")  # Waiting frees no descriptor, so it must use another node.
@@ -130,7 +135,7 @@ class HandshakeQueue:
                 self.start_handshake(client)
                 admitted_count += 1
         if workers:
-            self._loop.call_soon(self._admit_workers)
+            self._loop.call_soon(self._admit_workers, time.monotonic())
 
     def _refuse_worker(self, client: socket.socket, notice: bytes) -> None:
         self._log.log_warning("refusing a worker, which will retry: %d handshakes wait", len(self._workers))

@@ -2,6 +2,7 @@
 
 Silence is counted in timer ticks, not read from the clock: a stall of the local event loop counts as one
 tick, and ticks lengthen when the machine is short of CPU. A silent target is asked whether it is busy.
+A worker's ticks also lengthen with its fleet, or that fleet's pings and dials would overload the target.
 """
 
 import math
@@ -29,6 +30,15 @@ class SilenceCounter:
     def __init__(self, now: float, tick_count: int = 0) -> None:
         self.tick_count = self.total_tick_count = tick_count
         self._counted_at = now
+        self._skipped_tick_count = 0.0
+
+    def skip_tick(self, timeout_factor: float) -> bool:
+        """Return False once in `timeout_factor` calls. Unlike a longer timer, this follows a new factor."""
+        self._skipped_tick_count += 1
+        if self._skipped_tick_count < timeout_factor:
+            return True
+        self._skipped_tick_count %= timeout_factor
+        return False
 
     def count_tick(self, now: float, busy_at: float) -> int:
         self.total_tick_count += 1
@@ -40,8 +50,13 @@ class SilenceCounter:
 class PathHealth:
     """Timeout state shared by all connections that take one route to one target."""
 
-    def __init__(self, start_probe: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self,
+        start_probe: Callable[[], None] = lambda: None,
+        get_timeout_factor: Callable[[], float] = lambda: 1.0,
+    ) -> None:
         self.start_probe = start_probe
+        self.get_timeout_factor = get_timeout_factor
         self.is_probing = False
         self.is_firewalled = False  # This route has refused a connection that a relay then made.
         self.busy_at = -math.inf  # When the target last reported that it is busy.
@@ -56,6 +71,10 @@ class PathHealth:
         """Whether a connection has timed out since the last successful handshake."""
         return self._timed_out_at is not None
 
+    @property
+    def tick_s(self) -> float:
+        return TICK_S * self.get_timeout_factor()
+
     def get_timeout_ticks(self, now: float) -> int:
         return SILENCE_TICKS << self._count_doublings(now)
 
@@ -63,7 +82,7 @@ class PathHealth:
         timeout_ticks = self.get_timeout_ticks(now)
         if is_handshake:
             timeout_ticks = max(timeout_ticks, SILENCE_TICKS << self._handshake_doubling_count)
-        if now - self.received_at < timeout_ticks * TICK_S / 2:
+        if now - self.received_at < timeout_ticks * self.tick_s / 2:
             # Another connection still receives bytes, so this one is probably losing packets to it.
             timeout_ticks *= CONGESTION_FACTOR
         return silent_ticks >= timeout_ticks
@@ -77,7 +96,7 @@ class PathHealth:
     def record_handshake(self, now: float) -> None:
         """A target that answers soon after a timeout was slow, not dead, so the timeout doubles."""
         if self._timed_out_at is not None:
-            if now - self._timed_out_at < 2 * self.get_timeout_ticks(now) * TICK_S:
+            if now - self._timed_out_at < 2 * self.get_timeout_ticks(now) * self.tick_s:
                 self._doubling_count = min(self._count_doublings(now) + 1, MAX_DOUBLINGS)
                 self._doubled_at = now
             self._timed_out_at = None

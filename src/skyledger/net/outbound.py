@@ -118,7 +118,7 @@ class OutboundConnection(FrameStream):
         if method and method.is_long_poll:
             # Keepalives start late, but in time to tell a busy server from a silent one.
             self._long_polls.add(call_id)
-            watch_at = deadline - liveness.SILENCE_TICKS * liveness.TICK_S
+            watch_at = deadline - liveness.SILENCE_TICKS * self._health.tick_s
             self._timeouts[call_id] = self._loop.call_at(
                 watch_at, self._watch_call, call_id, name, now, deadline, is_transfer
             )
@@ -210,9 +210,9 @@ class OutboundConnection(FrameStream):
             self._watch_call(call_id, name, now, now + (now - sent_at), is_transfer)
             return
         reason = f"no reply to {name} within {now - sent_at:.3g} s"
-        silent_since = max(sent_at, now - liveness.SILENCE_TICKS * liveness.TICK_S)
+        silent_since = max(sent_at, now - liveness.SILENCE_TICKS * self._health.tick_s)
         # Ticks cover less time if this process's own loop was busy, and has not read its socket yet.
-        observed_s = ((self._silence.tick_count if self._silence else 0) + 1) * liveness.TICK_S
+        observed_s = ((self._silence.tick_count if self._silence else 0) + 1) * self._health.tick_s
         is_silent = max(self._health.received_at, self._health.busy_at) <= silent_since
         if is_silent and 2 * observed_s >= now - silent_since:
             self._fail_call(reply, reason)
@@ -244,18 +244,20 @@ class OutboundConnection(FrameStream):
         if self._notice == liveness.BUSY:
             self._health.busy_at = now
         self._silence = self._silence or liveness.SilenceCounter(now)
+        self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
+        if self._silence.skip_tick(self._health.get_timeout_factor()):
+            return
         silent_ticks = self._silence.count_tick(now, self._health.busy_at)
         if self._health.has_timed_out(now, silent_ticks, is_handshake=is_handshake):
             self._health.record_timeout(now, is_handshake=is_handshake)
             self._has_timed_out = True
             self._discard_socket_buffer()
-            self.close(f"no bytes received for {silent_ticks * liveness.TICK_S:g} s")
+            self.close(f"no bytes received for {silent_ticks * self._health.tick_s:.3g} s")
             return
         if silent_ticks == liveness.PING_TICKS and not is_handshake and not self._is_opening_tunnel:
             self.write_frame(FrameKind.PING)
-        elif silent_ticks >= 2 * liveness.PING_TICKS and now - self._health.received_at > liveness.TICK_S:
+        elif silent_ticks >= 2 * liveness.PING_TICKS and now - self._health.received_at > self._health.tick_s:
             self._health.start_probe()
-        self._tick_timer = self._loop.call_later(liveness.TICK_S, self._check_liveness)
 
     def _discard_socket_buffer(self) -> None:
         """Prevent the kernel from delivering obsolete requests after the partition ends."""

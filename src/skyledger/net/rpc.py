@@ -166,7 +166,11 @@ class Network(Protocol):
         """
 
     def set_keepalives(
-        self, method: Method[RequestT, None], messages: Mapping[str, RequestT], delay_s: float
+        self,
+        method: Method[RequestT, None],
+        messages: Mapping[str, RequestT],
+        delay_s: float,
+        interval_s: float = 0.0,
     ) -> None:
         """From `delay_s` on, repeat each of `messages` to its target, until the next call for `method`.
 

@@ -98,9 +98,18 @@ class TlsNetwork(Endpoint):
         self._loop = asyncio.get_running_loop()
         self._tasks = TaskSet()
         connector = Connector(cluster, self.identity.site, name)
-        self._dialer = Dialer(cluster, credentials, validator, connector, self._tasks)
+        self._dialer = Dialer(
+            cluster, credentials, validator, connector, self._tasks, self._get_timeout_factor
+        )
         self._front_end_dialer = Dialer(
-            cluster, credentials.for_front_ends, validator, connector, self._tasks, FRONT_END_PROTOCOL
+            cluster,
+            credentials.for_front_ends,
+            validator,
+            connector,
+            self._tasks,
+            # A worker must reach another front end within three heartbeats.
+            lambda target: max(self._get_timeout_factor(target) / 2, 1.0),
+            FRONT_END_PROTOCOL,
         )
         relay = Relay(cluster, self, connector)
         self._server = ServerState(credentials, validator, self._dispatcher, relay, self._tasks)
@@ -111,6 +120,9 @@ class TlsNetwork(Endpoint):
         self._keepalive_thread: LoopThread[KeepaliveSender] | None = None
         self._is_closed = False
         self._tasks.start_task(self._close_idle_connections())
+
+    def _get_timeout_factor(self, target: Node) -> float:
+        return self.health[target.site].get_timeout_factor(target.name) if target.role is Role.STORE else 1.0
 
     async def _send_request(
         self, target: str, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, lane: int
@@ -166,9 +178,13 @@ class TlsNetwork(Endpoint):
             self._use_sender_thread(target).submit_call(send_message)
 
     def set_keepalives(
-        self, method: Method[RequestT, None], messages: Mapping[str, RequestT], delay_s: float
+        self,
+        method: Method[RequestT, None],
+        messages: Mapping[str, RequestT],
+        delay_s: float,
+        interval_s: float = 0.0,
     ) -> None:
-        self._keepalives[method.name] = Keepalives(time.monotonic() + delay_s, method, messages)
+        self._keepalives[method.name] = Keepalives(time.monotonic() + delay_s, method, messages, interval_s)
         if not (self._keepalive_thread or self._is_closed):
             probe = ProgressProbe(LoopProbe(), self.busy_marker)
             create_sender = partial(KeepaliveSender, self._create_sender, probe, self._keepalives)

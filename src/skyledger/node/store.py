@@ -13,6 +13,7 @@ from skyledger.net.caps import RESERVE_LINK, LinkArbiter
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Network, RpcError, TrafficClass
 from skyledger.protocol.storage import (
+    REPORT_BUSY,
     SEND_HEARTBEAT,
     RetentionUpdate,
     StoreHeartbeat,
@@ -53,6 +54,8 @@ from skyledger.system.errors import NodeRefusedError
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_TIMEOUT_S = 3.0
+HEARTBEAT_CALL_TIMEOUT_S = 15.0  # A busy store reads the reply late, and is still admitted by it.
+BUSY_REPORT_INTERVAL_S = 0.5
 LOAD_RETRY_INTERVAL_S = 2.0
 
 
@@ -170,6 +173,12 @@ async def run_store(
                 if update:
                     site_storage.generations.apply_update(update, sent_at)
             if update:
+                network.set_keepalives(
+                    REPORT_BUSY,
+                    {leader.target: name},
+                    interval_s + BUSY_REPORT_INTERVAL_S,
+                    BUSY_REPORT_INTERVAL_S,
+                )
                 prober.apply_update(update)
                 # A store that is out of service fails the callback too.
                 prober.set_inbound_probes(update.has_open_campaign and heartbeat.disk_failure is None)
@@ -197,7 +206,9 @@ async def _load_directory(monitor: StoreDiskMonitor, inventory: Inventory, recei
 
 async def _send_heartbeat(leader: LeaderClient, heartbeat: StoreHeartbeat) -> RetentionUpdate | None:
     try:
-        return await leader.call(SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S)
+        return await leader.call(
+            SEND_HEARTBEAT, heartbeat, timeout_s=HEARTBEAT_TIMEOUT_S, call_timeout_s=HEARTBEAT_CALL_TIMEOUT_S
+        )
     except RpcError as error:
         if error.code == ErrorCode.REVOKED:
             raise NodeRefusedError(str(error)) from error

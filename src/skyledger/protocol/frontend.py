@@ -16,6 +16,7 @@ from skyledger.specs.pipeline import PipelineSpec
 MAX_BATCH_SIZE = 128  # The leader handles one batch in about 10 ms, without yielding.
 MAX_BATCH_BYTES = 4 << 20  # The last item of a batch may exceed it.
 EMPTY_BATCH_HOLD_S = 1.0
+MAX_DOWN_STORES = 16  # In each reply to a worker, whose own timeout detects any others.
 
 ItemT = TypeVar("ItemT")
 
@@ -62,6 +63,7 @@ class ReplyBatch(Message, frozen=True):
     batch_interval_s: float  # Between batches that are not full.
     has_stores: bool = True  # Enough stores are writable for an upload.
     pipeline: PipelineSpec | None = None  # Sent once, because its parameters may have megabytes.
+    down_stores: tuple[str, ...] = ()
 
     def iterate_replies(self) -> Iterator[RelayedReply]:
         """Yield `replies` as the workers must get them."""

@@ -209,5 +209,7 @@ READ_ROWS = Method("registry.read_rows", RowsRequest, RowsReply, local_roles=(Ro
 SEND_HEARTBEAT = Method(
     "registry.heartbeat", StoreHeartbeat, RetentionUpdate, local_roles=(Role.STORE,), has_large_reply=True
 )
+# A store's name, while its heartbeat is overdue and its event loop is busy but not hung (R15.2).
+REPORT_BUSY = Method("registry.store_is_busy", str, type(None), local_roles=(Role.STORE,))
 # Whether the position is in the history of the site's current leader (R22).
 CONFIRM_HISTORY = Method("registry.confirm_history", LedgerPosition, bool, local_roles=(Role.STORE,))

@@ -194,6 +194,7 @@ class FrontEndReply(Message, frozen=True):
     hold_s: float  # For the next poll. It grows with the number of workers.
     reply: PollReply | None
     accepts_results: bool = True  # The site has a registry leader and enough writable stores.
+    down_stores: tuple[str, ...] = ()  # The leader gets no heartbeat from these, or their disks fail.
 
 
 class PackCopy(Message, frozen=True):

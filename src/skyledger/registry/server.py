@@ -66,6 +66,7 @@ class RegistryServer:
         self._check_site_state = check_site_state
         self._services: LeaderServices | None = None
         network.register_handler(storage.READ_ROWS, self._read_rows)
+        network.register_receiver(storage.REPORT_BUSY, self._record_busy_store)
         self._route_to_leader(storage.SEND_HEARTBEAT, lambda services: services.monitor.receive_heartbeat)
         self._route_to_leader(storage.CONFIRM_HISTORY, lambda services: services.monitor.confirm_history)
         self._route_to_leader(frontend.RELAY_POLLS, lambda services: services.dispatcher.relay_polls)
@@ -159,6 +160,10 @@ class RegistryServer:
             return await select_handler(self._services)(caller, request)
 
         self._network.register_handler(method, handle_call)
+
+    def _record_busy_store(self, _caller: Identity, store: str) -> None:
+        if self._services:
+            self._services.monitor.record_busy(store)
 
     async def _read_rows(self, _caller: Identity, request: storage.RowsRequest) -> storage.RowsReply:
         if not request.log_indexes:

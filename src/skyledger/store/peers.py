@@ -133,7 +133,8 @@ class StorePeers:
         health, is_local = self._get_site_health(store), self.cluster.nodes[store].site == self.site
         if store in health.outages and not health.is_store_down(store):
             health.outages[store].timer.record_failure(get_time())
-            timeout_s = SILENT_AFTER_S if is_local else PROBE_TIMEOUT_S
+            factor = health.get_timeout_factor(store)  # Above 1, the ping may wait behind other workers.
+            timeout_s = SILENT_AFTER_S if is_local and factor == 1 else PROBE_TIMEOUT_S * factor
             with contextlib.suppress(RpcError):
                 await self._network.call(store, PING_STORE, None, timeout_s=timeout_s, lane=lane)
         return store not in health.outages

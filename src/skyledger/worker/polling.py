@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from skyledger.net.health import SiteHealth
 from skyledger.net.leader import RETRY_DELAY_S, RETRYABLE_CODES, LeaderClient
 from skyledger.net.rpc import FRONT_END_LANE, RpcError
 from skyledger.protocol.work import (
@@ -24,15 +25,18 @@ logger = logging.getLogger(__name__)
 MIN_POLL_INTERVAL_S = 0.1
 MIN_REPLY_TIMEOUT_S = 2.0  # After the hold.
 MAX_RETRY_DELAY_S = 8.0
+BUSY_TIMEOUT_FACTOR = 20.0  # A busy front end may be unable to announce its longer `hold_s` in time.
 
 
 class Poller:
-    def __init__(self, front_end: LeaderClient) -> None:
+    def __init__(self, front_end: LeaderClient, store_health: SiteHealth | None = None) -> None:
+        self._store_health = store_health or SiteHealth()
         self._front_end = front_end
         self._sequence = 0
         self._open_poll: PollRequest | None = None
         self._target = front_end.target  # The front end that has the open poll.
         self.hold_s = MIN_HOLD_S
+        self._timeout_factor = 1.0
         self.site_accepts_results = False
         self._calls: dict[asyncio.Task[FrontEndReply], int] = {}  # The sequence of each unanswered call.
         self._sent_at = self._revision_due_at = 0.0
@@ -62,12 +66,15 @@ class Poller:
                 # A worker with leases must be back before its timeout.
                 parts = (self._open_poll, *self._open_poll.others) if self._open_poll else ()
                 max_delay_s = self.hold_s if any(part.leases for part in parts) else MAX_RETRY_DELAY_S
+                if error.is_overload:
+                    self._set_timeout_factor(BUSY_TIMEOUT_FACTOR, ())
                 self._open_poll = None
                 self.site_accepts_results = False
                 await asyncio.sleep(max(min(backoff.record_failure(), max_delay_s), error.retry_after_s))
                 continue
             backoff.reset_delay()
             self.hold_s, self.site_accepts_results = response.hold_s, response.accepts_results
+            self._set_timeout_factor(self.hold_s / MIN_HOLD_S, response.down_stores)
             if response.reply:
                 self._open_poll = None
                 apply_reply(response.reply)
@@ -77,6 +84,10 @@ class Poller:
                 self._cancel_revision()  # It may have expired, and `request_poll` would wait for it.
                 self.request_poll(max(MIN_POLL_INTERVAL_S, (self.hold_s - MIN_HOLD_S) / 2))
                 await self._wakeup.wait()
+
+    def _set_timeout_factor(self, factor: float, down_stores: tuple[str, ...]) -> None:
+        self._timeout_factor = factor
+        self._store_health.set_leader_view(factor, down_stores)
 
     async def leave_site(self, state: PollRequest) -> None:
         """Free the worker's jobs at once. Without an answer, the leader frees them after its timeout."""
@@ -117,7 +128,7 @@ class Poller:
         return request
 
     def _start_call(self, request: PollRequest) -> asyncio.Task[FrontEndReply]:
-        timeout_s = self.hold_s + max(MIN_REPLY_TIMEOUT_S, self.hold_s)
+        timeout_s = self.hold_s + max(MIN_REPLY_TIMEOUT_S, self._timeout_factor * MIN_HOLD_S)
         request = replace(request, hold_s=self.hold_s)
         call = asyncio.create_task(
             self._front_end.call_once(POLL_WORK, request, timeout_s=timeout_s, lane=FRONT_END_LANE)

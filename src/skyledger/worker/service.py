@@ -90,7 +90,7 @@ async def run_worker(
         stores=stores,
         home_store=home_store,
         store_names=store_names,
-        poller=Poller(front_end),
+        poller=Poller(front_end, network.health[site]),
         retry_budget=network.retry_budget,
         faults=LocalFaults(),
         loader=CampaignLoader(loaders),

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
-from skyledger.protocol.frontend import EMPTY_BATCH_HOLD_S, PollBatch, ReplyBatch
+from skyledger.protocol.frontend import EMPTY_BATCH_HOLD_S, MAX_DOWN_STORES, PollBatch, ReplyBatch
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.work import Backlog, Completion, Failure
 from skyledger.registry.entries import Entry, SlotsUsed, WorkerChange
@@ -39,7 +39,8 @@ class Dispatcher:
         self._context = context
         self._link = link
         self._stores = stores
-        self._has_stores = False  # As of the last tick.
+        self._has_stores = False  # As of the last tick, like `_down_stores`.
+        self._down_stores: tuple[str, ...] = ()
         self.block_unreadable: EventSource[str, int] = EventSource()  # With the campaign's name.
         self._lease_ids = itertools.count(context.term << 32)
         self._held_batches: dict[str, asyncio.Event] = {}  # By front end.
@@ -136,7 +137,7 @@ class Dispatcher:
             if self._held_batches.get(batch.front_end) is has_replies:
                 del self._held_batches[batch.front_end]
         replies, pipeline = session.take_replies()
-        return ReplyBatch(replies, self.get_batch_interval(), self._has_stores, pipeline)
+        return ReplyBatch(replies, self.get_batch_interval(), self._has_stores, pipeline, self._down_stores)
 
     def _handle_batch(self, batch: PollBatch) -> Session:
         if self._restart_at is None:  # Without a scheduler, a reply would end the workers' campaign.
@@ -191,6 +192,7 @@ class Dispatcher:
 
     async def _send_tick(self) -> float:
         self._has_stores = self._stores.can_store_packs()
+        self._down_stores = tuple(self._stores.list_down_stores()[:MAX_DOWN_STORES])
         if self._restart_at is None or get_time() >= self._restart_at:
             self._restart_at = None
             with self._run_step():

@@ -84,6 +84,7 @@ class StoreMonitor:
             context.cluster.list_nodes(context.site, Role.STORE), get_time()
         )
         self._timeout_s = compute_heartbeat_interval(len(self._last_report_times)) + MAX_HEARTBEAT_DELAY_S
+        self._busy_times: dict[str, float] = {}
         self._heartbeats: dict[str, StoreHeartbeat] = {}
         self._degraded: dict[str, StoreHeartbeat] = {}  # The heartbeats with a problem or an overload.
         # The tokens of replaced machines that were still serving.
@@ -149,6 +150,11 @@ class StoreMonitor:
             return msgspec.structs.replace(update, blocks=update.blocks + requested)
         return update
 
+    def record_busy(self, store: str) -> None:
+        """The store is slow and not down. Only a heartbeat admits it, so this helps until that expires."""
+        if get_time() < self._last_report_times.get(store, -math.inf) + REPLACE_COPIES_AFTER_S:
+            self._busy_times[store] = get_time()
+
     async def confirm_history(self, _caller: Identity, position: LedgerPosition) -> bool:
         """A leader that was suspended across a restore has the undone history, but no quorum."""
         await self._context.group.confirm_leadership()
@@ -194,7 +200,9 @@ class StoreMonitor:
         """Omit the stores that have reported a disk failure, which is a problem of its own."""
         failed, times = set(self._list_failed_stores()), self._last_report_times
         silent = itertools.takewhile(lambda store: times[store] < since, times)
-        return [store for store in silent if store not in failed]
+        return [
+            store for store in silent if store not in failed and self._busy_times.get(store, since) <= since
+        ]
 
     def _list_failed_stores(self) -> list[str]:
         return [store for store, heartbeat in self._degraded.items() if heartbeat.disk_failure]
