@@ -79,7 +79,7 @@ async def run_store(
         inventory = (
             site_storage.inventory if site_storage else LocalInventory(tasks, disk_monitor.disk, random)
         )
-        receiver = FileReceiver(disk_monitor.disk, inventory)
+        receiver = FileReceiver(tasks, disk_monitor.disk, inventory)
         leader = LeaderClient(network, registry_nodes)
         store_count = len(cluster.sites[network.identity.site].stores)
         describe_store = partial(

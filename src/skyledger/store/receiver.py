@@ -3,7 +3,8 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -11,17 +12,20 @@ from pyroaring import BitMap
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import FileState, Piece
+from skyledger.store.concurrency import Batcher
 from skyledger.store.container import CorruptFileError, count_chunks, get_chunk_range
 from skyledger.store.inventory import Inventory
 from skyledger.store.layout import TEMPORARY_DIRECTORY, format_partial_path
-from skyledger.store.staging import MAX_PROBE_BYTES, StagingArea
+from skyledger.store.staging import MAX_PROBE_BYTES, StagingArea, verify_piece
 from skyledger.system.clock import get_time
 from skyledger.system.disk import Disk
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
 
-SYNC_THREAD_COUNT = 8  # For one request. Concurrent fsyncs share a commit of the file system's journal.
+SYNC_THREAD_COUNT = 8  # For one batch. Concurrent fsyncs share a commit of the file system's journal.
+MAX_SMALL_WRITE_BYTES = 128 << 10  # A thread of its own would cost such a request more than its bytes.
+SMALL_FILES_PER_THREAD = 4  # Fewer threads cost less CPU time, but each waits for its fsyncs in turn.
 MAX_PARTIAL_FILES = 16384
 PARTIAL_FILE_TIMEOUT_S = 48 * 3600.0
 SHORT_PARTIAL_FILE_TIMEOUT_S = 60.0
@@ -37,9 +41,10 @@ class _PartialFile:
 
 
 class FileReceiver:
-    def __init__(self, disk: Disk, inventory: Inventory) -> None:
+    def __init__(self, tasks: asyncio.TaskGroup, disk: Disk, inventory: Inventory) -> None:
         self._staging = StagingArea(disk, syncs_files=not inventory.is_site_wide)
         self._inventory = inventory
+        self._small_writes: Batcher[tuple[Piece, str], None] = Batcher(tasks, self._write_small_files)
         self._partial_files: dict[FileRef, _PartialFile] = {}
         self._path_numbers = itertools.count()
         self.is_writable = True
@@ -88,21 +93,23 @@ class FileReceiver:
     async def _write_whole_files(self, pieces: list[Piece]) -> dict[FileRef, FileState]:
         files = [piece.file for piece in pieces]
         paths = [f"{TEMPORARY_DIRECTORY}/{next(self._path_numbers)}" for _ in pieces]
-        step = min(SYNC_THREAD_COUNT, len(pieces))
-        writes = [
-            asyncio.to_thread(self._staging.write_files, pieces[start::step], paths[start::step])
-            for start in range(step)
-        ]
+        staged = list(zip(pieces, paths, strict=True))
         try:
-            # Every thread must end before the cleanup.
-            for outcome in await asyncio.gather(*writes, return_exceptions=True):
-                if outcome is not None:
-                    raise outcome
+            if sum(file.size for file in files) <= MAX_SMALL_WRITE_BYTES:
+                for piece in pieces:
+                    verify_piece(piece)  # In the batch, it would fail other callers' files too.
+                await self._small_writes.submit_items(staged)
+            else:
+                await _write_in_threads(self._staging.write_files, staged, 1)
             states = await self._inventory.commit_files(list(zip(files, paths, strict=True)))
         except (OSError, SkyledgerError):
             await asyncio.to_thread(self._staging.remove_paths, paths)
             raise
         return dict(zip(files, states, strict=True))
+
+    async def _write_small_files(self, items: list[tuple[Piece, str]]) -> list[None]:
+        await _write_in_threads(self._staging.write_small_files, items, SMALL_FILES_PER_THREAD)
+        return [None] * len(items)
 
     async def _write_partial_file(self, piece: Piece) -> FileState:
         file = piece.file
@@ -168,3 +175,14 @@ class FileReceiver:
         if not self.is_writable and await asyncio.to_thread(self._staging.probe_disk, size):
             logger.info("the store's own disk is writable")
             self.is_writable, self._failed_write = True, (0, 0.0)
+
+
+async def _write_in_threads(
+    write: Callable[[list[tuple[Piece, str]]], None], items: list[tuple[Piece, str]], files_per_thread: int
+) -> None:
+    """Return or raise only once every thread has ended, so that the caller can remove the files."""
+    step = min(SYNC_THREAD_COUNT, math.ceil(len(items) / files_per_thread))
+    writes = [asyncio.to_thread(write, items[start::step]) for start in range(step)]
+    for outcome in await asyncio.gather(*writes, return_exceptions=True):
+        if outcome is not None:
+            raise outcome

@@ -2,14 +2,14 @@
 
 import hashlib
 from collections.abc import Iterable, Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 from pyroaring import BitMap
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import Piece
-from skyledger.store.container import count_chunks, open_container
+from skyledger.store.container import count_chunks, encode_prefix, open_container
 from skyledger.store.layout import (
     PARTIAL_DIRECTORY,
     TEMPORARY_DIRECTORY,
@@ -21,6 +21,7 @@ from skyledger.system.disk import Disk
 
 PROBE_BYTES = 1 << 20
 MAX_PROBE_BYTES = 32 << 20
+MAX_OPEN_FILES = 16
 
 
 class StagingArea:
@@ -34,14 +35,30 @@ class StagingArea:
         for name in self._disk.list_directory(TEMPORARY_DIRECTORY):
             self._disk.remove_file(f"{TEMPORARY_DIRECTORY}/{name}")
 
-    def write_files(self, pieces: Sequence[Piece], paths: Sequence[str]) -> None:
-        """Verify and write pieces that are whole files."""
-        for piece, path in zip(pieces, paths, strict=True):
-            _verify_digest(piece.file, hashlib.sha256(piece.data).digest())
+    def write_files(self, items: Sequence[tuple[Piece, str]]) -> None:
+        """Verify and write pieces that are whole files, each to its path."""
+        for piece, path in items:
+            verify_piece(piece)
             with open_container(self._disk, path, piece.file, create=True) as container:
                 container.write_chunks(0, piece.data)
                 if self._syncs_files:
                     container.handle.sync()
+
+    def write_small_files(self, items: Sequence[tuple[Piece, str]]) -> None:
+        """Write verified whole files to their paths. They share the first fsync's commit of the journal."""
+        for start in range(0, len(items), MAX_OPEN_FILES):
+            with ExitStack() as stack:
+                handles = []
+                for piece, path in items[start : start + MAX_OPEN_FILES]:
+                    handles.append(
+                        handle := stack.enter_context(closing(self._disk.open_file(path, create=True)))
+                    )
+                    handle.write(0, encode_prefix(piece.file, piece.data) + piece.data)
+                if self._syncs_files:
+                    for handle in handles[1:]:
+                        handle.evict_cache()  # Starts the writeback without waiting for it.
+                    for handle in handles:
+                        handle.sync()
 
     def list_partial_files(self) -> list[FileRef]:
         return list_files(self._disk, PARTIAL_DIRECTORY)
@@ -86,6 +103,11 @@ class StagingArea:
         finally:
             self.remove_paths([path])
         return True
+
+
+def verify_piece(piece: Piece) -> None:
+    """`piece` is a whole file."""
+    _verify_digest(piece.file, hashlib.sha256(piece.data).digest())
 
 
 def _verify_digest(file: FileRef, digest: bytes) -> None:
