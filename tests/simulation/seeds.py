@@ -154,6 +154,8 @@ def _draw_graph_settings(settings: Settings) -> Settings:
     return replace(
         settings,
         max_joined_bytes=Random(f"joined-{settings.seed}").choice((0, 100, 1 << 16)),
+        min_small_pack_count=Random(f"merged-{settings.seed}").choice((2, settings.min_small_pack_count)),
+        min_confirmed_blocks=Random(f"confirmed-{settings.seed}").choice((1, settings.min_confirmed_blocks)),
         stage_graph=graph,
         shares=shares,
         storage_sites=tuple(site for site in settings.storage_sites if site in SITES[: len(shares)]),

@@ -10,12 +10,14 @@ import numpy as np
 from skyledger.config.campaign import CampaignConfig, ExposuresConfig, Policy, SkyConfig, SyntheticExposures
 from skyledger.config.cluster import ClusterConfig, SiteConfig
 from skyledger.config.pipeline import PipelineConfig, resolve_pipeline
+from skyledger.formats.pack_merging import MIN_SMALL_PACK_COUNT
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import Camera
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.plan.synthetic import generate_exposures
 from skyledger.raft.group import Limits, RaftGroup
+from skyledger.registry.leader.auditing import MIN_NEWLY_CONFIRMED_BLOCKS
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.store.directory import MAX_FLAT_FILES
 from skyledger.worker.row_replication import MAX_LOGGED_ROW_BYTES
@@ -43,6 +45,7 @@ SMALL_CONSTANTS = {
     "skyledger.node.registry.RaftGroup": functools.partial(RaftGroup, limits=RAFT_LIMITS),
     "skyledger.registry.compaction.MIN_BYTES_PER_SNAPSHOT": 4096,
     "skyledger.registry.compaction.LOG_TO_SNAPSHOT_RATIO": 1,
+    "skyledger.registry.leader.auditing.CONFIRMATION_INTERVAL_S": 3.0,
     "skyledger.registry.leader.auditing.STORAGE_PASS_INTERVAL_S": 4.0,
     "skyledger.registry.leader.auditing.STORAGE_PASS_PAUSE_S": 0.01,
     "skyledger.registry.leader.node_health.SILENCE_TIMEOUT_S": 8.0,
@@ -118,6 +121,8 @@ class Settings:
     max_flat_files: int = MAX_FLAT_FILES  # A store keeps further files in subdirectories.
     fault_duration_scale: float | None = None  # For random faults. None draws it.
     max_joined_bytes: int = 0  # The simulated outputs are so small that no INTERMEDIATE pack would exist.
+    min_small_pack_count: int = MIN_SMALL_PACK_COUNT  # Sealing merges the packs of a block with this many.
+    min_confirmed_blocks: int = MIN_NEWLY_CONFIRMED_BLOCKS  # A leader records this many for the next one.
     has_finite_capacity: bool = False  # Processes run the production transport, and all work takes time.
     has_small_constants: bool = True  # Otherwise only those that the invariants assume are replaced.
 
@@ -131,6 +136,8 @@ class Settings:
         return constants | {
             "skyledger.store.directory.MAX_FLAT_FILES": self.max_flat_files,
             "skyledger.formats.rows.MAX_JOINED_BYTES": self.max_joined_bytes,
+            "skyledger.registry.leader.auditing.MIN_NEWLY_CONFIRMED_BLOCKS": self.min_confirmed_blocks,
+            "skyledger.formats.pack_merging.MIN_SMALL_PACK_COUNT": self.min_small_pack_count,
         }
 
     def build_cluster_config(self) -> ClusterConfig:

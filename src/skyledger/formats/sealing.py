@@ -42,9 +42,10 @@ def build_manifest(
     request: SealRequest,
     completions: Sequence[Completion],
     sources: Mapping[FileRef, SourceRows] | None = None,
+    merged: MergedRows | None = None,
 ) -> tuple[Seal, bytes]:
     """Seal validated `completions`, given in commit order. Raises `ValueError` if a job has no outcome."""
-    merged = merge_completions(request, completions)
+    merged = merged or merge_completions(request, completions)
     kinds = get_output_kinds(request.pipeline, request.stage)
     is_excluded = np.zeros(request.job_count, np.bool_)
     is_excluded[list(merged.exclusions)] = True

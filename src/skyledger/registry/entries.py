@@ -59,6 +59,14 @@ class StoresAudited(Message, frozen=True, tag="audited"):
     tokens: dict[str, int]
 
 
+class BlocksConfirmed(Message, frozen=True, tag="blocks_confirmed"):
+    """These accepted blocks have their copies for as long as the stores keep `tokens` (R21)."""
+
+    tokens: dict[str, int]  # The entry is void unless the latest `StoresAudited` has the same.
+    campaign: str
+    blocks: bytes  # A serialized `BitMap`, which replaces the campaign's previous one.
+
+
 class StoresAdmitted(Message, frozen=True, tag="stores"):
     """The first `store_count` stores of the cluster file may have files."""
 
@@ -170,6 +178,7 @@ Entry = (
     | TrafficRecorded
     | DocumentPart
     | DocumentsDropped
+    | BlocksConfirmed
 )
 ENTRY_CODEC = Codec[Entry]("registry entry", Entry, {1: migrate_version_1_entry})
 

@@ -41,6 +41,7 @@ class _Snapshot(StoredArray):
     delta_parts: Annotated[list[bytes], AddedIn(4)] = []
     history_tokens: Annotated[list[int], AddedIn(5)] = []
     kept_documents: Annotated[list[entries.DocumentPart], AddedIn(5)] = []
+    confirmed_blocks: Annotated[dict[str, bytes], AddedIn(5)] = {}
 
 
 _SNAPSHOT_CODEC = Codec[_Snapshot]("registry snapshot", _Snapshot, {1: migrate_version_1_snapshot})
@@ -55,6 +56,7 @@ class RegistryMachine:
         self.current_campaigns: list[SiteCampaign] = []  # See `Ledger.list_current_campaigns`.
         self.workers: set[str] = set()
         self.audited_tokens: dict[str, int] = {}
+        self.confirmed_blocks: dict[str, bytes] = {}  # By campaign. See `BlocksConfirmed`.
         self.is_paused = False  # By the site's own operator, for every campaign.
         self._recent_pauses: list[SitePause] = []
         self.silent_seconds: dict[str, int] = {}  # By silent site.
@@ -131,7 +133,9 @@ class RegistryMachine:
             case entries.WorkerChange(worker, is_present=False):
                 self.workers.discard(worker)
             case entries.StoresAudited(tokens):
-                self.audited_tokens = tokens
+                self.audited_tokens, self.confirmed_blocks = tokens, {}
+            case entries.BlocksConfirmed(tokens, campaign, blocks) if tokens == self.audited_tokens:
+                self.confirmed_blocks[campaign] = blocks
             case entries.StoresAdmitted(store_count):
                 self.store_count = store_count
             case entries.StoreReplaced(store, incarnation):
@@ -187,6 +191,7 @@ class RegistryMachine:
             storage_generation=self.storage_generation,
             no_quorum_seconds=self.no_quorum_seconds,
             delta_parts=self._delta_parts,
+            confirmed_blocks=self.confirmed_blocks,
             history_tokens=list(self._history_tokens),
             kept_documents=[
                 entries.DocumentPart(file, 0, data) for file, data in self.kept_documents.items()
@@ -206,6 +211,7 @@ class RegistryMachine:
         self._find_current_campaigns()
         self.workers = set(state.workers)
         self.audited_tokens = state.audited_tokens
+        self.confirmed_blocks = state.confirmed_blocks
         self.is_paused = state.is_paused
         self.traffic = state.traffic
         self._recent_pauses = state.recent_pauses

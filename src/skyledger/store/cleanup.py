@@ -39,6 +39,7 @@ class Cleaner:
         self._receiver = receiver
         self._pack_lists = pack_lists
         self._changed_blocks: dict[BlockKey, None] = {}
+        self._recent_blocks: dict[BlockKey, None] = {}  # For `run_listings`.
         # The superseded campaigns whose blocks are not yet in `_changed_blocks`.
         self._superseded_campaigns: set[str] = set()
         self._has_changes = asyncio.Event()
@@ -60,7 +61,12 @@ class Cleaner:
         blocks = [(retention.campaign, retention.block) for retention in update.blocks]
         self._superseded_campaigns.update(summary.campaign for summary in update.superseded_campaigns)
         if blocks or update.superseded_campaigns or self._inventory.pending_deletions:
-            self._schedule_cleanup(blocks)
+            self._schedule_changed_blocks(blocks)
+
+    def _schedule_changed_blocks(self, blocks: list[BlockKey]) -> None:
+        self._schedule_cleanup(blocks)
+        if self._inventory.is_site_wide:
+            self._recent_blocks.update(dict.fromkeys(filter(self._inventory.maintains_block, blocks)))
 
     def _schedule_cleanup(self, blocks: list[BlockKey]) -> None:
         self._inventory.schedule_sweeps(blocks)
@@ -84,7 +90,7 @@ class Cleaner:
     async def _schedule_superseded_blocks(self) -> None:
         if campaigns := self._superseded_campaigns.copy():
             blocks = await self._inventory.list_blocks()
-            self._schedule_cleanup([block for block in blocks if block[0] in campaigns])
+            self._schedule_changed_blocks([block for block in blocks if block[0] in campaigns])
             self._superseded_campaigns -= campaigns
 
     async def _delete_pending_files(self, min_file_count: int) -> bool:
@@ -138,13 +144,16 @@ class Cleaner:
                 self._schedule_cleanup(blocks)
 
     async def run_listings(self) -> None:
-        """R16.3: find the files that workers have written to site storage after their block's cleanup."""
+        """R16.3: find the files that workers have written to site storage after their block's cleanup.
+
+        Each changed block is listed once more (R21). The scrub finds any later write.
+        """
         while True:
+            blocks, self._recent_blocks = self._recent_blocks, {}
             await asyncio.sleep(LISTING_INTERVAL_S)
-            with contextlib.suppress(OSError):
-                for block in await self._inventory.list_blocks():
-                    self._schedule_cleanup([block])
-                    await asyncio.sleep(LISTING_PAUSE_S)
+            for block in blocks:
+                self._schedule_cleanup([block])
+                await asyncio.sleep(LISTING_PAUSE_S)
 
     async def run_sweeps(self) -> None:
         """Delete the packs of duplicate and unreported completions from accepted blocks, and pruned files."""
@@ -182,6 +191,6 @@ class Cleaner:
             if retention.get_retained_files(block) != retained_files:
                 self._inventory.schedule_sweeps([block])  # The table was cleared or updated meanwhile.
                 return
-            retention.refuse_unnamed_packs(file for file in swept_files if file not in named_files)
+            retention.refuse_unnamed_packs(block, (file for file in swept_files if file not in named_files))
             self._inventory.schedule_deletions(swept_files)
             await asyncio.sleep(SWEEP_PAUSE_S)

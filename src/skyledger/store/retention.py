@@ -7,6 +7,7 @@ gets its entry again, on request, for the duration of one sweep.
 import itertools
 from collections.abc import Iterable
 
+from cachetools import LRUCache
 from pyroaring import BitMap
 
 from skyledger.protocol.files import FileKind, FileRef
@@ -19,6 +20,7 @@ from skyledger.protocol.storage import (
     RetentionUpdate,
 )
 
+MAX_UNNAMED_PACKS = 200_000
 _DROPPED_KINDS = (FileKind.INPUT, FileKind.INTERMEDIATE)
 
 
@@ -47,7 +49,10 @@ class RetentionTable:
         self.ledger_sequence = self.history_token = 0
         self.is_loaded = False
         self._blocks: dict[BlockKey, Retention] = {}
-        self._unnamed_packs: dict[BlockKey, set[FileRef]] = {}
+        # A forgotten pack is accepted if it arrives again, and then deleted by another sweep.
+        self._unnamed_packs: LRUCache[BlockKey, set[FileRef]] = LRUCache(
+            MAX_UNNAMED_PACKS, lambda packs: min(len(packs), MAX_UNNAMED_PACKS)
+        )
         self._superseded_campaigns: dict[str, _SupersededCampaign] = {}
         self._requested_blocks: dict[BlockKey, None] = {}
 
@@ -77,10 +82,10 @@ class RetentionTable:
     def list_requested_blocks(self) -> tuple[BlockKey, ...]:
         return tuple(itertools.islice(self._requested_blocks, MAX_REQUESTED_BLOCKS))
 
-    def refuse_unnamed_packs(self, packs: Iterable[FileRef]) -> None:
-        """Record packs that are not among their block's `retained_files`."""
-        for pack in packs:
-            self._unnamed_packs.setdefault((pack.campaign, pack.block), set()).add(pack)
+    def refuse_unnamed_packs(self, block: BlockKey, packs: Iterable[FileRef]) -> None:
+        """Record packs that are not among the `retained_files` of `block`."""
+        if unnamed_packs := {*self._unnamed_packs.get(block, ()), *packs}:
+            self._unnamed_packs[block] = unnamed_packs
 
     def get_retained_files(self, block: BlockKey) -> list[RetainedFiles] | None:
         retention = self._blocks.get(block)

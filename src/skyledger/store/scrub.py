@@ -33,6 +33,9 @@ async def run_scrub(inventory: Inventory, monitors: MonitorGroup, random: Random
                 for block in group:
                     with suppress(OSError):  # The cleaner reports it.
                         files += await inventory.list_files(block)
+                if inventory.is_site_wide:  # Workers write there without a store (R16.3).
+                    inventory.schedule_deletions(files)
+                    inventory.schedule_sweeps(group)
                 await _scrub_files(inventory, monitors, files)
 
 

@@ -1,11 +1,14 @@
 """Builds manifests, so that the registry leader never handles rows."""
 
 import asyncio
+import logging
 from functools import partial
 
 import msgspec
 
 from skyledger.formats.manifest import read_source_rows
+from skyledger.formats.merge import MergedRows, merge_completions
+from skyledger.formats.pack_merging import concatenate_packs, group_small_packs, relocate_outputs
 from skyledger.formats.reused_rows import SourceRows
 from skyledger.formats.sealing import build_manifest
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
@@ -15,6 +18,8 @@ from skyledger.protocol.store import FIRST_BULK_LANE
 from skyledger.protocol.work import Completion
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import SingleFlight
+
+logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_SEALS = 16  # Each holds a block's rows in memory.
 MAX_CONCURRENT_BUILDS = 2
@@ -38,12 +43,37 @@ class BlockSealer:
             completions = await self._read_entries(request)
             try:
                 sources = await read_sources(self._client, completions)
+                rows = await self._merge_small_packs(request, completions)
                 async with self._build_slots:
-                    seal, contents = await asyncio.to_thread(build_manifest, request, completions, sources)
+                    seal, contents = await asyncio.to_thread(
+                        build_manifest, request, completions, sources, rows
+                    )
             except (ValueError, msgspec.DecodeError) as error:
                 raise RpcError(ErrorCode.INVALID, f"cannot seal block {request.block}: {error}") from error
             await self._client.put_files([(seal.manifest, contents)])
         return seal
+
+    async def _merge_small_packs(
+        self, request: SealRequest, completions: list[Completion]
+    ) -> MergedRows | None:
+        """Return rows that name durable concatenations. The originals stay until the block is accepted (R8).
+
+        A failure keeps the originals in the manifest, so merging never delays the detection of a loss.
+        """
+        if not group_small_packs([pack for item in completions for pack in item.packs], request.job_count):
+            return None
+        async with self._build_slots:
+            rows = await asyncio.to_thread(merge_completions, request, completions)
+        locations: dict[FileRef, tuple[FileRef, int]] = {}
+        try:
+            for packs in group_small_packs(rows.packs, request.job_count):
+                buffers = await self._client.read_files(packs)
+                pack, contents, part = await asyncio.to_thread(concatenate_packs, request, packs, buffers)
+                await self._client.put_files([(pack, contents)])
+                locations |= part
+        except RpcError as error:
+            logger.info("sealing block %d without merging all its small packs: %s", request.block, error)
+        return relocate_outputs(request, rows, locations)
 
     async def _read_entries(self, request: SealRequest) -> list[Completion]:
         entries: list[Completion] = []

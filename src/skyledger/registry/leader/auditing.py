@@ -12,7 +12,7 @@ from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import Availability
 from skyledger.protocol.work import Completion, StoreGeneration
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.entries import BlockSealed, Entry, StoresAudited
+from skyledger.registry.entries import BlocksConfirmed, BlockSealed, Entry, StoresAudited
 from skyledger.registry.holdings import DOCUMENTS_BLOCK, find_required_blocks, select_blocks_with_results
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.repair import Repairer
@@ -24,7 +24,9 @@ AUDIT_INTERVAL_S = 1.0
 AUDIT_CONCURRENCY = 32  # For each `CheckQueue`.
 LOST_FILE_RETRY_S = 30.0
 REPORT_AUDIT_AFTER_S = 5.0  # A precautionary check that ends sooner is no problem.
-STORAGE_PASS_INTERVAL_S = 60.0
+CONFIRMATION_INTERVAL_S = 30.0
+MIN_NEWLY_CONFIRMED_BLOCKS = 64  # A new leader checks fewer again, which saves log entries.
+STORAGE_PASS_INTERVAL_S = 600.0
 STORAGE_PASS_PAUSE_S = 0.2  # After each block.
 
 _FAILURE_PROBLEMS = {
@@ -77,7 +79,6 @@ class Auditor:
 
     def start(self) -> None:
         context, changed = self._context, self._audit_changed
-        # The previous leader's unconfirmed blocks are unknown.
         for campaign in reversed(context.machine.campaigns.values()):
             self._add_campaign(campaign)
         context.observe_entries(self._observe_entry)
@@ -86,6 +87,7 @@ class Auditor:
         context.run_on_events(self._run_audit, *events, min_interval_s=AUDIT_INTERVAL_S)
         context.run_on_events(self._mark_overdue_blocks, changed, min_interval_s=REPORT_AUDIT_AFTER_S)
         context.run_on_events(self._retry_lost_blocks, changed, min_interval_s=LOST_FILE_RETRY_S)
+        context.run_on_events(self._record_confirmed_blocks)
         if context.cluster.sites[context.site].storage:
             context.run_on_events(self._check_site_storage)
 
@@ -166,7 +168,29 @@ class Auditor:
     def _add_campaign(self, campaign: SiteCampaign) -> None:
         audit = self._audits[campaign.name] = CampaignAudit(campaign)
         self._observed[campaign.name] = _ObservedHoldings(campaign)
-        self._schedule_blocks(audit, find_required_blocks(self._context.machine.ledger, campaign))
+        blocks = find_required_blocks(self._context.machine.ledger, campaign)
+        if not self.drain_return_counts:  # An earlier leader may not have finished the checks of a drain.
+            blocks -= self._get_confirmed_blocks(campaign.name)
+        self._schedule_blocks(audit, blocks)
+
+    def _get_confirmed_blocks(self, campaign: str) -> BitMap:
+        data = self._context.machine.confirmed_blocks.get(campaign)
+        return BitMap.deserialize(data) if data else BitMap()
+
+    async def _record_confirmed_blocks(self) -> float:
+        """R21: spare the next leader the accepted blocks. Any other token makes it check all of them."""
+        for name, audit in list(self._audits.items()):
+            self._observe_tokens()
+            blocks = audit.campaign.ledger.held_blocks[self._context.site] - audit.find_unconfirmed_blocks()
+            recorded_blocks = self._get_confirmed_blocks(name)
+            has_changed = (
+                recorded_blocks - blocks or len(blocks - recorded_blocks) >= MIN_NEWLY_CONFIRMED_BLOCKS
+            )
+            is_known = self._are_stores_known.is_set() and not self._monitor.has_colocated_files
+            if has_changed and is_known and self._tokens == self._context.machine.audited_tokens:
+                blocks.run_optimize()
+                await self._context.commit_entry(BlocksConfirmed(self._tokens, name, blocks.serialize()))
+        return CONFIRMATION_INTERVAL_S
 
     def _observe_entry(self, entry: Entry) -> None:
         """An audit misses the files that were stored before it and are registered after it."""
