@@ -19,6 +19,4 @@ faster than that thread can refuse them: 8,800 handshakes timed out in 160 s.
 
 None is kept: the last delays the failover from a paused store by a minute, and still does not help a fleet.
 
-**Open.** Redialling is thus only the first cause. A fix probably must also bound the work that one iteration of the store's event loop reads from its connections.
-
-**Test.** `tests/known_bugs/test_overload.py`.
+Redialling was thus only the first cause. [The fix](waiting-workers.md) has its own entry.

@@ -22,3 +22,10 @@ The first fix replaced it with one whose disks have their size 2 s before the su
 **Cost.** A connected site idles once its unaccepted results exceed its free space, and a cut-off one at five times that. Three new fields in heartbeats and reports.
 
 **Limits.** A quota that `statvfs` does not show, and an S3 bucket's, are unknown. The stores must still hold one shard, its inputs, and the blocks that other sites read.
+
+**What the two remaining stalls hold** (simulator, 2.4 MB for each site).
+
+- With one working site, 0.77 MB were accepted border blocks whose readers came later in the sweep, and the next shard needed 1.34 MB. Counting more bytes cannot help there: the order must first finish the readers of retained borders.
+- With three, accepted borders, mostly other sites' copies, took 1.3 to 1.5 MB at two sites. Refusing such copies delays the checkpoint that frees their owner's space, so all three sites can wait for each other.
+
+Refusing workers' uploads near the limit would pass the first expected failure, but workers with undelivered results get no patch jobs, so the stall would remain. Revoking the latest blocks would end it, and break P1.

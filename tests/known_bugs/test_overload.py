@@ -8,9 +8,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.sites import OFFER_BLOCK
 from tests.simulation.cluster import run_cluster
-from tests.simulation.overload import Bottleneck
 from tests.simulation.settings import LYRA, ONLY_LYRA, SITES, Settings
-from tests.simulation.test_overload import measure_overload
 from tests.simulation.test_store_space import (
     LimitedDisks,
     build_settings,
@@ -19,13 +17,6 @@ from tests.simulation.test_store_space import (
 )
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="2.18: stores collapse at a twentieth of the sizing")
-def test_saturated_stores_keep_their_throughput_with_more_workers():
-    slowdown = 800  # With 50 workers for each store, that is 40,000 workers for each core.
-    expected_job_count = measure_overload(Bottleneck.STORES, 9, slowdown)["done"]
-    assert measure_overload(Bottleneck.STORES, 150, slowdown)["done"] > expected_job_count / 2
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="2.19: the disks fill before a heartbeat reports their size")
