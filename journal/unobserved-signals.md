@@ -17,6 +17,10 @@ Any tracer disables setuid and debuggers, the two purposes of `observe = false`.
 and counts every adopted orphan. The kernel accounts no child of a process that ignores SIGCHLD, so that counts as a subprocess too.
 Libraries whose import starts one are not preloaded, and such an import disables `in_worker`, so that a child repeats it under these checks.
 
+**Two gaps of every tracer,** which a tester (a model) found on real workers. A blocked signal causes no stop, so a step that took SIGTERM with `sigwait` or `sigpending` and exited with 0 counted.
+Both calls now stop, and show the sender. A `signalfd` would need a stop at every `read`, so it fails the attempt unless the stage has `checks_exit_codes` (`test_blocked_signal_counts`).
+And the kernel names the writer itself as the sender of SIGXFSZ, so a scratch file that `max_file_bytes` had truncated passed as the job's own doing. That signal now fails a successful attempt (`test_truncated_scratch_file_fails_the_attempt`).
+
 **3.18** is fixed wherever there is a tracer, by `PTRACE_O_EXITKILL`. An untraced job keeps the scan of process groups, and its gap of a second.
 
 **Tests.** `test_partial_output_does_not_count_if_only_a_subprocess_is_terminated`, `test_subprocess_needs_checks_exit_codes_without_ptrace` and `test_job_without_subprocesses_needs_no_ptrace`.

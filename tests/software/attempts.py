@@ -80,7 +80,7 @@ def _wait_for_tree(tracer, root_pid):
         tracer.handle_status(pid, status)
         (live_pids.add if os.WIFSTOPPED(status) else live_pids.discard)(pid)
         if pid == root_pid and not os.WIFSTOPPED(status):
-            result = os.waitstatus_to_exitcode(status), tracer.take_outside_signals()
+            result = os.waitstatus_to_exitcode(status), tracer.take_signal_findings().outside_names
         for descendant_pid in list(live_pids) if result else ():
             try:
                 os.kill(descendant_pid, signal.SIGKILL)

@@ -3,6 +3,7 @@
 import os
 import select
 import signal
+import sys
 from pathlib import Path
 
 import pytest
@@ -72,6 +73,58 @@ def test_partial_output_does_not_count_if_only_a_subprocess_is_terminated(
     site = install_script(kind, build_step(directory), observe=observe)
     signal_steps(site, directory, lambda pid, _: os.kill(pid, number))
     assert not site.completions and not site.failures and number.name in caplog.text
+
+
+BLOCKING_STEP = """
+import ctypes, os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+libc, mask = ctypes.CDLL(None), (1 << signal.SIGTERM - 1).to_bytes(128, "little")
+with open("{directory}/pid.tmp", "w") as file:
+    file.write(str(os.getpid()))
+os.rename(file.name, "{directory}/pid")
+{statement}
+print("partial")
+"""
+
+
+@pytest.mark.parametrize("observe", [True, False])
+@pytest.mark.parametrize(
+    ("statement", "is_hidden"),
+    [
+        ("signal.sigwait([signal.SIGTERM])", False),
+        ("while not signal.sigpending(): time.sleep(0.01)", False),
+        ("libc.sigwaitinfo(mask, None)", True),
+        ("os.read(libc.signalfd(-1, mask, 0), 128)", True),
+    ],
+    ids=["sigwait", "sigpending", "sigwaitinfo", "signalfd"],
+)
+def test_blocked_signal_counts(install_script, directory, caplog, statement, is_hidden, observe):
+    async def run_lease():
+        async with site.start_worker(1):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until((directory / "pid").exists)
+            os.kill(int((directory / "pid").read_text()), signal.SIGTERM)
+            await site.wait_until_idle()
+
+    (directory / "step.py").write_text(BLOCKING_STEP.format(directory=directory, statement=statement))
+    site = install_script("command", f"{sys.executable} -S {directory}/step.py", observe=observe)
+    uvloop.run(run_lease())
+    assert not site.completions and bool(site.failures) == is_hidden
+    assert "checks_exit_codes" in site.get_failure_messages()[0] if is_hidden else "SIGTERM" in caplog.text
+
+
+def test_job_may_wait_for_its_own_signal(install_script, directory):
+    statement = "os.kill(os.getpid(), 15); assert signal.sigpending(); signal.sigwait([15])"
+    (directory / "step.py").write_text(BLOCKING_STEP.format(directory=directory, statement=statement))
+    assert_jobs_succeed(site := install_script("command", f"{sys.executable} -S {directory}/step.py"), 1)
+    assert read_images(site) == b"partial\n"
+
+
+@pytest.mark.parametrize(("kind", "observe"), [("def", True), ("command", True), ("command", False)])
+def test_truncated_scratch_file_fails_the_attempt(install_script, kind, observe):
+    script = "head -c 300000 /dev/zero > scratch; wc -c < scratch"
+    run_jobs(site := install_script(kind, script, max_file_bytes=200_000, observe=observe), 1)
+    assert not site.completions and "exceeds max_file_bytes = 200000" in site.get_failure_messages()[0]
 
 
 @pytest.fixture

@@ -23,9 +23,11 @@ CONTINUE, CONTINUE_TO_CALL, INTERRUPT, LISTEN = 7, 24, 0x4207, 0x4208
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_EXEC, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 4, 7, 128
 SYSTEM_CALL_STOP = 0x85  # SIGTRAP, with the bit of `PTRACE_O_TRACESYSGOOD`.
 MAX_PATH_BYTES = 4096
+SIGNAL_INFORMATION_BYTES = 128
 
 _GET_EVENT_MESSAGE, _GET_SIGNAL_INFORMATION, _SEIZE = 0x4201, 0x4202, 0x4206
-_GET_REGISTERS, _SET_REGISTERS = 0x4204, 0x4205
+_GET_REGISTERS, _SET_REGISTERS, _PEEK_SIGNAL_INFORMATION = 0x4204, 0x4205, 0x4209
+_MAX_PENDING_COUNT = 64
 _ERESTARTNOHAND = 514  # The kernel restarts the call, or returns EINTR if it runs a signal handler.
 _NT_PRSTATUS = 1
 _TRACE_OPTIONS = 0x1F  # `PTRACE_O_TRACE` SYSGOOD, FORK, VFORK, CLONE and EXEC.
@@ -173,6 +175,21 @@ class Ptrace:
         if self._request(_GET_SIGNAL_INFORMATION, pid, None, information := (ctypes.c_int * 32)()):
             raise _build_error("ptrace")
         return information[2], information[4]
+
+    def list_pending_signals(self, pid: int) -> list[tuple[int, int, int]]:
+        """Return `decode_signal` of the first signals that are queued for the thread, and for its process."""
+        buffer, items = ctypes.create_string_buffer(_MAX_PENDING_COUNT * SIGNAL_INFORMATION_BYTES), []
+        for is_shared in (False, True):
+            request = struct.pack("QIi", 0, is_shared, _MAX_PENDING_COUNT)
+            if (count := self._request(_PEEK_SIGNAL_INFORMATION, pid, request, buffer)) < 0:
+                raise _build_error("ptrace")
+            items += [decode_signal(buffer.raw, index * SIGNAL_INFORMATION_BYTES) for index in range(count)]
+        return items
+
+
+def decode_signal(data: bytes, offset: int = 0) -> tuple[int, int, int]:
+    """Return `si_signo`, `si_code` and `si_pid` of a `siginfo_t`."""
+    return struct.unpack_from("i4xi4xi", data, offset)
 
 
 class Tracee:

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import signal
+from typing import NamedTuple
 
 from skyledger.software.recent import RecentSet
 from skyledger.system.procfs import read_proc_file
@@ -14,6 +15,15 @@ _PF_EXITING = 4
 _HARMLESS_SIGNALS = frozenset(
     signal.Signals[f"SIG{name}"] for name in ("CONT", "STOP", "TSTP", "TTIN", "TTOU", "CHLD", "URG", "WINCH")
 )
+_REQUEST_SIGNALS = [
+    signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "XCPU")
+]
+
+
+class SignalFindings(NamedTuple):
+    outside_names: list[str]  # Of terminating signals that no process of the job has sent.
+    has_hidden_sender: bool  # Whether a process can take such a signal in a way that shows no sender.
+    has_exceeded_file_limit: bool
 
 
 class SignalMonitor:
@@ -25,10 +35,17 @@ class SignalMonitor:
         self._dependent_pids: set[int] = set()  # The kernel kills these when their parent exits.
         self._expects_kills = False
         self._outside_signals: set[int] = set()
+        self._has_hidden_sender = self._has_exceeded_file_limit = False
 
-    def take_outside_signals(self) -> list[str]:
-        numbers, self._outside_signals, self._expects_kills = self._outside_signals, set(), False
-        return [_get_signal_name(number) for number in sorted(numbers)]
+    def take_findings(self) -> SignalFindings:
+        names = [_get_signal_name(number) for number in sorted(self._outside_signals)]
+        findings = SignalFindings(names, self._has_hidden_sender, self._has_exceeded_file_limit)
+        self._outside_signals, self._expects_kills, self._has_exceeded_file_limit = set(), False, False
+        return findings
+
+    def note_hidden_signals(self, mask: int) -> None:
+        """A process reads the signals of the `sigset_t` `mask` where the tracer sees no sender."""
+        self._has_hidden_sender |= any(mask >> number - 1 & 1 for number in _REQUEST_SIGNALS)
 
     def expect_kills(self) -> None:
         self._expects_kills = True
@@ -54,6 +71,7 @@ class SignalMonitor:
 
     def note_delivery(self, signal_number: int, code: int, sender_pid: int, is_in_container: bool) -> None:
         """In a PID namespace, a sender from outside it has the PID 0."""
+        self._has_exceeded_file_limit |= signal_number == signal.SIGXFSZ  # Also if it is ignored.
         is_own = sender_pid in self._live_pids or sender_pid in self._exited_pids or sender_pid == os.getpid()
         is_own |= is_in_container and sender_pid != 0
         if code in _SENT_CODES and not is_own and signal_number not in _HARMLESS_SIGNALS:

@@ -102,6 +102,11 @@ SYSTEM_CALLS = (
     SystemCall("rt_sigqueueinfo", 129, 138, "sigkill", condition=(1, signal.SIGKILL)),
     SystemCall("pidfd_send_signal", 424, 424, "sigkill", condition=(1, signal.SIGKILL)),
     SystemCall("prctl", 157, 167, "death_signal", condition=(0, PR_SET_PDEATHSIG)),
+    # These take or see a blocked signal, which causes no stop of its own.
+    SystemCall("rt_sigtimedwait", 128, 137, "signal_wait"),
+    SystemCall("rt_sigpending", 127, 136, "signal_poll"),
+    SystemCall("signalfd", 282, None, "signal_descriptor"),
+    SystemCall("signalfd4", 289, 74, "signal_descriptor"),
     SystemCall("ptrace", 101, 117, "ptrace"),
     # After these, a path may name another file than it does for the worker.
     SystemCall("chroot", 161, 51, "container"),

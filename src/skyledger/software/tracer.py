@@ -17,7 +17,7 @@ from skyledger.software.context import Context
 from skyledger.software.import_hook import inject_import_hook
 from skyledger.software.kernel import WAIT_FLAGS, Ptrace, Tracee, install_filter
 from skyledger.software.recorder import MARKER_PREFIX, Recorder, would_change_identity
-from skyledger.software.signals import SignalMonitor
+from skyledger.software.signals import SignalFindings, SignalMonitor
 from skyledger.software.system_calls import HIGHEST_REVIEWED_NUMBER, SystemCall
 
 __all__ = ["WAIT_FLAGS", "SignalTracer", "Tracer", "find_tracing_problem", "install_filter"]
@@ -64,12 +64,12 @@ class Tracer:
         if not self._uses_filter:
             self._ptrace.resume(kernel.INTERRUPT, pid)
 
-    def take_outside_signals(self) -> list[str]:
-        """Return the names of the signals that neither the tracees nor this process have sent."""
-        return self._signals.take_outside_signals()
+    def take_signal_findings(self) -> SignalFindings:
+        """A signal from this process is not from outside."""
+        return self._signals.take_findings()
 
     def expect_kills(self) -> None:
-        """Count no SIGKILL until the next `take_outside_signals`."""
+        """Count no SIGKILL until the next `take_signal_findings`."""
         self._signals.expect_kills()
 
     def handle_status(self, pid: int, status: int) -> None:
@@ -178,6 +178,14 @@ class Tracer:
                 self._signals.note_sigkill(kind.name, arguments[0])
             case "death_signal":
                 self._signals.note_death_signal(thread.pid, arguments[1])
+            case "signal_wait":
+                return functools.partial(self._note_awaited_signal, thread, arguments[1])
+            case "signal_poll":
+                return functools.partial(self._note_pending_signals, thread)
+            case "signal_descriptor":
+                self._signals.note_hidden_signals(
+                    int.from_bytes(thread.read_memory(arguments[1], 8), "little")
+                )
             case "ptrace":
                 recorder.note_interference("system call ptrace", "the job called ptrace")
             case "container":
@@ -186,11 +194,30 @@ class Tracer:
                 return functools.partial(recorder.record_opaque_call, kind.name)
         return None
 
+    def _note_awaited_signal(self, thread: _Thread, information_address: int, result: int) -> None:
+        if result > 0 and information_address:
+            data = thread.read_memory(information_address, kernel.SIGNAL_INFORMATION_BYTES)
+            self._signals.note_delivery(*kernel.decode_signal(data), self._recorder.has_container)
+        elif result > 0:
+            self._signals.note_hidden_signals(1 << result - 1)
+
+    def _note_pending_signals(self, thread: _Thread, _result: int) -> None:
+        for information in self._ptrace.list_pending_signals(thread.pid):
+            self._signals.note_delivery(*information, self._recorder.has_container)
+
 
 class SignalTracer(Tracer):
     """Sees only the signals of an unobserved job. No call that names a file stops, and no hook is loaded."""
 
-    operations = ("sigkill", "death_signal", "ptrace", "container")
+    operations = (
+        "sigkill",
+        "death_signal",
+        "signal_wait",
+        "signal_poll",
+        "signal_descriptor",
+        "ptrace",
+        "container",
+    )
 
     def _finish_execution(self, thread: _Thread) -> None:
         thread.handle_result = None

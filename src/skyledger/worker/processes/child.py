@@ -25,6 +25,7 @@ from skyledger.protocol.resources import MIB_PER_GB, Resources
 from skyledger.protocol.work import BLOCKED_PROCESS_MESSAGE, HUNG_STORAGE_MESSAGE
 from skyledger.software.context import Context
 from skyledger.software.observations import Observation
+from skyledger.specs.pipeline import StageSpec
 from skyledger.system.process import create_memory_file
 from skyledger.system.procfs import list_descendants, read_thread_states
 from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, ProcessError
@@ -163,10 +164,20 @@ class ChildProcess:
         message = f"{self.name} {event}\n{log}".replace(f"{self.directory}/", "")
         return error_type(re.sub(r"/proc/\d+/cwd", supervisor.SCRATCH_NAME, message), log)
 
-    def check_interference(self, report: Report, log: str) -> None:
+    def check_interference(self, report: Report, config: StageSpec, log: str) -> None:
         """Raise `ProcessError` if tracing has changed what a program did, even if the job ignored that."""
         if report.failure_hint:
             raise self.build_error(f"failed: {report.failure_hint}", log)
+        if report.signals.has_hidden_sender and not config.checks_exit_codes:
+            raise self.build_error(
+                "took signals through signalfd or sigwaitinfo, which hides their sender; if the job fails "
+                "whenever a signal ends one of its steps, set checks_exit_codes = true",
+                log,
+            )
+
+    def build_file_limit_error(self, config: StageSpec, log: str) -> ProcessError:
+        """For a job that reports a success, although the limit has truncated one of its files."""
+        return self.build_error(f"wrote a file that exceeds max_file_bytes = {config.max_file_bytes}", log)
 
     def build_exit_error(self, outcome: Exit, log: str, detail: str = "") -> ProcessError:
         if outcome.code >= 0:

@@ -110,8 +110,10 @@ class CommandCall(IsolatedCall):
 def _check_exit(config: StageSpec, child: ChildProcess, outcome: Exit, log: str) -> None:
     """Raise `ProcessError`, `ExcludeJob` or `InfrastructureError` unless the program has succeeded."""
     if outcome.report and not outcome.has_exceeded_memory:
-        check_outside_signals(outcome.report.outside_signals, child.name, log)
-        child.check_interference(outcome.report, log)
+        check_outside_signals(outcome.report.signals.outside_names, child.name, log)
+        child.check_interference(outcome.report, config, log)
+        if outcome.report.signals.has_exceeded_file_limit and outcome.code in (0, config.exclude_exit_code):
+            raise child.build_file_limit_error(config, log)
     if outcome.code != 0:
         last_line = log.strip().rpartition("\n")[2].strip()
         if outcome.code == config.exclude_exit_code:

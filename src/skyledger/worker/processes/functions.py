@@ -109,6 +109,7 @@ class FunctionProcess:
             or stage.config.is_builtin
         )
         self._signal_names: list[str] = []  # Those from outside since the last reply.
+        self._has_exceeded_file_limit = False
         self._config = key.pipeline.stages[key.stage_name].config
         self._stage_id = key.pipeline.spec.version, key.stage_name
         self._shared_inputs: SharedInputMonitor | None = None
@@ -191,8 +192,9 @@ class FunctionProcess:
             self.layers = (*self.layers[:-1], merge_observations(self.layers[-1], report.observation))
         elif self._tracing_context:
             self.layers = (child.server.observation, report.observation, _NO_FACTS)
-        self._signal_names += report.outside_signals
-        child.check_interference(report, log)
+        self._signal_names += report.signals.outside_names
+        self._has_exceeded_file_limit |= report.signals.has_exceeded_file_limit
+        child.check_interference(report, self._config, log)
 
     async def _request_report(
         self, child: ChildProcess, *, ends_job: bool, paths: Sequence[str] = (), log: str = ""
@@ -278,6 +280,10 @@ class FunctionProcess:
         )
         if batch.has_subprocess or has_error:
             check_outside_signals(names, child.name, log)
+        has_exceeded_limit, self._has_exceeded_file_limit = self._has_exceeded_file_limit, False
+        results = [item.results for item in batch.replies if item.results]
+        if has_exceeded_limit and any(len(item.failures) < len(item.indexes) for item in results):
+            raise child.build_file_limit_error(self._config, log)
         if batch.has_subprocess:
             self._check_subprocess()
             if batch.has_sigterm and not self._is_traced:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from skyledger.software.context import Context
 from skyledger.software.observations import Observation
+from skyledger.software.signals import SignalFindings
 
 if TYPE_CHECKING:  # The import would slow down the fork of every command.
     import asyncio
@@ -39,7 +40,7 @@ class Report(NamedTuple):
     """What the tracer has seen since its previous report."""
 
     observation: Observation
-    outside_signals: list[str]  # The names of terminating signals that no process of the job has sent.
+    signals: SignalFindings
     failure_hint: str  # How tracing may have caused a failure.
 
 

@@ -54,7 +54,7 @@ class TracedProgram:
 
     def take_report(self, *, ends_job: bool) -> Report:
         observation = self.recorder.take_observation(ends_job=ends_job)
-        return Report(observation, self.tracer.take_outside_signals(), self.tracer.failure_hint)
+        return Report(observation, self.tracer.take_signal_findings(), self.tracer.failure_hint)
 
 
 def trace_server_start(
@@ -74,7 +74,7 @@ def trace_server_start(
             program.tracer.handle_status(*os.waitpid(-1, WAIT_FLAGS))
         except ChildProcessError:
             os._exit(1)
-    if not (report := program.take_report(ends_job=False)).outside_signals:
+    if not (report := program.take_report(ends_job=False)).signals.outside_names:
         with open(descriptor, "wb") as file:
             pickle.dump(report.observation, file)
     os._exit(0)
