@@ -168,11 +168,15 @@ Each has a test.
 
 ## A second independent hour
 
-A tester ran 46 changes through real workers, and six gave a stale reuse.
+A tester ran changes through real workers. Eight gave a stale reuse, and five a mixed release that only warned about a variable.
 
 | Case | Decision |
 | --- | --- |
 | `numpy.memmap` updates a file on tmpfs, which keeps its times. On ext4, so does a second write to a dirty page | `sync_file_range` before hashing makes the next write fault and set the times. tmpfs never cleans a page, so its files are hashed at each use, except ELF files, which would cost every job hundreds of megabytes. An expiry in the digest table would only have narrowed the window. External inputs had the same gap |
 | `cp -a` copies stale bytecode after its source, which gives it the later ctime | Its mtime counts too. Recording all bytecode was rejected: each machine compiles its own, and they would conflict |
 | Two failed probes, through `/dev/fd/3/` and `/proc/self/root/` | Those links are resolved like `/proc/self/cwd/` |
+| Removing `in_worker` reused results that had shared module state | It reruns them, like `shares_module_state`. So does removing `checks_exit_codes` |
+| A job reads `realpath(input) + ".head"`, and the external input's link moves to an equal file | Reading that link is a fact. Such jobs get a record each, unless the links are unchecked |
+| An optional module or program is on one worker's search path only, or is a file there and a package elsewhere | [Lookups](../src/skyledger/software/lookups.py) are compared by name between workers whose variables differ. Refusing every difference of variables would delete aliases and lookups, but refuse any pool whose site gives pilots a variable of its own |
+| `$FITTER` names a whole program, or `cal_v$V.txt` a number | Both get an alias. A path that a job computes from a variable, as with `dirname`, still only warns, like `GAIN=2` itself |
 | `if mkdir lock; then rmdir lock; ...`, and a write whose directory is later removed | Open. A failed creation is a fact, and a successful one is not. Recording the name gives each job that calls `mkdtemp` in a shared directory its own record, and so ends reuse at 10,000 jobs. Recording the parent ends reuse for jobs that write to a pilot's scratch directory |

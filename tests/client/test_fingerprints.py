@@ -31,6 +31,17 @@ def test_removing_shares_module_state_prevents_reuse():
     assert list_differences(build_pipeline(4, shares_module_state=True), build_pipeline(4)) == []
 
 
+@pytest.mark.parametrize("key", ["in_worker", "checks_exit_codes"])
+def test_removing_a_waiver_of_isolation_prevents_reuse(key):
+    assert list_differences(build_pipeline(**{key: True}), build_pipeline()) == [key]
+    assert list_differences(build_pipeline(), build_pipeline(**{key: True})) == []
+
+
+def test_in_worker_and_shares_module_state_share_the_same_state():
+    pipelines = build_pipeline(in_worker=True), build_pipeline(shares_module_state=True)
+    assert list_differences(*pipelines) == list_differences(*reversed(pipelines)) == []
+
+
 def test_removing_an_unchecked_column_prevents_reuse():
     unchecked = build_pipeline(unchecked_inputs=("row.path",))
     assert list_differences(unchecked, build_pipeline()) == ["unchecked_inputs, which had row.path"]

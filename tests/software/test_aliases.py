@@ -1,9 +1,11 @@
 """Workers whose variable selects other copies of a file conflict only if the copies differ."""
 
+import sys
+
 import pytest
 
 from skyledger.software.conflicts import ConflictDetector
-from tests.software.attempts import list_conflicts, requires_tracing
+from tests.software.attempts import SHELL, list_conflicts, requires_tracing
 
 pytestmark = requires_tracing
 
@@ -57,3 +59,54 @@ def test_record_does_not_disclose_which_part_of_a_path_is_a_variable(site):
     site.write_files({"survey/flat": "1"})
     entries = record_job(site, "cat $ROOT/survey/flat", "survey").facts["alias", f"{site.root}/survey/flat"]
     assert set(entries) <= set("0123456789abcdef: ")
+
+
+FITTERS = {
+    "1/fit.py": "",
+    "1/fit": SHELL,
+    "2/fit/__init__.py": "",
+    "3/other": "",
+    "4/fit.py": "",
+    "4/fit": SHELL,
+}
+FITTERS |= {
+    "fit-1": SHELL,
+    "fit-2": SHELL + "echo 2",
+    "fit-4": SHELL,
+    "data1/v1.txt": "1",
+    "data1/v2.txt": "2",
+    "data1/v4.txt": "1",
+}
+OPTIONAL_IMPORT = f"PYTHONPATH=$SELECTION {sys.executable} -c 'import fit' 2> /dev/null"
+
+
+@pytest.mark.parametrize(
+    ("source", "template", "other_number", "expected"),
+    [
+        ("$SELECTION", "ROOT/fit-{}", 2, "fit-2 (selected by a variable)"),
+        ("cat $ROOT/data1/v$SELECTION.txt", "{}", 2, "v2.txt (selected by a variable)"),
+        (OPTIONAL_IMPORT, "ROOT/{}", 2, "module fit"),
+        (OPTIONAL_IMPORT, "ROOT/{}", 3, "module fit"),
+        ("PATH=$SELECTION:$PATH; command -v fit && fit", "/missing:ROOT/{}", 3, "program fit"),
+    ],
+)
+def test_variable_that_selects_other_software_is_a_conflict(site, source, template, other_number, expected):
+    site.write_files(FITTERS)
+    first, equal, other = (record_job(site, source, template.format(item)) for item in (1, 4, other_number))
+    assert list_conflicts(first, equal) == []
+    assert any(name.endswith(expected) for name in list_conflicts(first, equal, other))
+    assert list_conflicts(other, first)
+
+
+def test_module_that_only_some_jobs_find_is_no_conflict_between_equal_workers(site):
+    site.write_files(FITTERS)
+    source = OPTIONAL_IMPORT.replace("$SELECTION", "$ROOT/$1")
+    assert list_conflicts(*(record_job(site, source, "equal", number) for number in (1, 3))) == []
+
+
+def test_missing_module_does_not_conflict_with_a_submodule_of_its_name(site):
+    site.write_files({"lib/gains/__init__.py": "", "lib/gains/fit.py": ""})
+    source = (
+        "py:from importlib.util import find_spec; find_spec('fit' if sys.argv[1] == '1' else 'gains.fit')"
+    )
+    assert list_conflicts(*(record_job(site, source, f"pilot-{number}", number) for number in (1, 2))) == []

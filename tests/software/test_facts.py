@@ -280,6 +280,18 @@ def test_jobs_with_their_own_external_inputs_share_a_record(site):
     assert (second.output, second.record.facts) == ("222", first.record.facts)
 
 
+@pytest.mark.parametrize("locator", ["realpath $ROOT/current", "readlink /dev/fd/3 3< $ROOT/current"])
+def test_link_of_a_declared_input_is_a_fact_if_the_job_reads_it(site, locator):
+    site.write_files({"a": "", "b": "", "a.head": "1", "b.head": "2", "current": "->a"})
+    sidecar, plain = (
+        site.run_job(source, input_paths=[f"{site.root}/current"])
+        for source in (f"cat $({locator}).head", "cat $ROOT/current")
+    )
+    site.write_files({"current": "->b"})
+    assert f"{site.root}/current" in site.list_stale_names(sidecar)
+    assert (sidecar.output, site.list_stale_names(plain)) == ("1", [])
+
+
 def test_first_use_of_astropy_configuration_gives_no_other_record(site):
     site.variables["HOME"] = str(site.root / "home")
     (site.root / "home").mkdir()

@@ -23,7 +23,7 @@ _MOVABLE_ROOTS = ("{prefix}", "{base_prefix}", "{home}")  # Their labels already
 
 
 def build_alias_facts(facts: Facts, context: Context) -> Facts:
-    """Programs, libraries and modules need none, because their roles are compared."""
+    """Programs, libraries and modules need one only for their whole path, since their roles are compared."""
     names = {name for aspect, name in facts if aspect in COMPARED_ASPECTS and ("role", name) not in facts}
     text, entries = "\0".join(names), defaultdict(set)
     for variable, value in context.variables.items():
@@ -31,8 +31,9 @@ def build_alias_facts(facts: Facts, context: Context) -> Facts:
             continue
         value_hash = context.declared_facts["variable", f"env.{variable}"][: 2 * _HASH_BYTES]
         for part in _split_value(value, context):
-            for name in (name for name in names if part in name) if part in text else ():
-                if alias := _replace_part(name, part, variable):
+            matches = [name for name in names if part in name] if part in text else []
+            for name in matches + [part] * (("role", part) in facts):
+                for alias in _list_aliases(name, part, variable):
                     alias_hash = hmac.digest(context.key, os.fsencode(alias), "sha256")[:_HASH_BYTES].hex()
                     entries[name].add(f"{alias_hash}:{value_hash}")
     return {("alias", name): " ".join(sorted(items)) for name, items in entries.items()}
@@ -47,12 +48,18 @@ def _split_value(value: str, context: Context) -> set[str]:
     return set(map(context.label_path, parts)).difference(_MOVABLE_ROOTS, ("", "/", "."))
 
 
-def _replace_part(name: str, part: str, variable: str) -> str | None:
-    """A path must be a prefix of `name`. Any other `part` must be a whole word in it."""
+def _list_aliases(name: str, part: str, variable: str) -> set[str]:
+    """A path must be a prefix of `name`. Any other `part` must be a whole word or number in it."""
+    placeholder = f"\0{variable}\0"
     if part.startswith(("/", "{")):
-        return f"\0{variable}\0{name[len(part) :]}" if f"{name}/".startswith(f"{part}/") else None
-    pieces = re.split(rf"(?<![^\W_]){re.escape(part)}(?![^\W_])", name)
-    return f"\0{variable}\0".join(pieces) if len(pieces) > 1 else None
+        return {placeholder + name[len(part) :]} if f"{name}/".startswith(f"{part}/") else set()
+    before, after = (r"\d" if character.isdigit() else r"[^\W_]" for character in (part[0], part[-1]))
+    pieces = re.split(f"(?<!{before}){re.escape(part)}(?!{after})", name)
+    # Some occurrences may be coincidences, as the first in /data1/flat-1.fits.
+    aliases = {
+        part.join(pieces[:index]) + placeholder + part.join(pieces[index:]) for index in range(1, len(pieces))
+    }
+    return aliases and aliases | {placeholder.join(pieces)}
 
 
 class AliasComparison(Generic[Source]):

@@ -76,6 +76,11 @@ class FactCollector:
             else:
                 self._changed_names.add(name)
 
+    def add_input_link(self, aspect: str, path: str) -> None:
+        """The attempt has read the target of the symbolic link `path`, which `get_name` omits."""
+        if len(self._facts) <= MAX_FACT_COUNT and (name := self._selector.select_link_name(path)):
+            self._facts.setdefault((aspect, name), evaluate_fact(aspect, path, self._context, self._hasher))
+
     def add_identity(self, first_path: str, second_path: str) -> None:
         """Record whether the two paths name one file."""
         paths = {self.get_name(path): path for path in (first_path, second_path)}

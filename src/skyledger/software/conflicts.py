@@ -8,6 +8,7 @@ from typing import Generic, TypeVar
 from skyledger.software.aliases import AliasComparison
 from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, decode_listing, is_path_aspect
 from skyledger.software.exclusions import NameFilter
+from skyledger.software.lookups import LookupComparison
 from skyledger.software.records import (
     ABSENT,
     ENVIRONMENT_KEY,
@@ -54,6 +55,7 @@ class ConflictDetector(Generic[Source]):
         self._probes: dict[str, dict[str, tuple[bool, Source]]] = defaultdict(dict)  # By directory and entry.
         self._role_contents: dict[str, dict[tuple[frozenset[str], bool], Source]] = defaultdict(dict)
         self._aliases = AliasComparison[Source](self._filter)
+        self._lookups = LookupComparison[Source](self._filter)
         self._first_variables: tuple[set[str], Source] | None = None
 
     @property
@@ -82,6 +84,7 @@ class ConflictDetector(Generic[Source]):
         if not self._own_files_only:
             yield from self._compare_roles(record, source)
             yield from self._aliases.compare_record(record, source)
+            yield from self._lookups.compare_record(record, source)
             yield from self._compare_variable_names(record, source)
 
     def _compare_with_listing(

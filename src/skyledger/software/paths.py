@@ -99,6 +99,13 @@ class PathSelector:
         is_system = self._context.environment is not None and SYSTEM_PATH.match(path)
         return "" if is_system and not is_own_name(name) and "/../" not in path else name
 
+    def select_link_name(self, path: str) -> str:
+        """An external input's digest does not cover its link's target, from which a job may derive paths."""
+        if path not in self._input_paths:
+            return self.select_name(path)
+        name = self._context.label_path(path)
+        return "" if self._context.find_unchecked_pattern(name) else name
+
     def is_declared(self, path: str) -> bool:
         """Whether `external_inputs` or `unchecked_inputs` covers `path`, which may be `network.HOST:PORT`."""
         if path in self._input_paths:

@@ -202,6 +202,8 @@ class Recorder:
                 self._record_probe(tracee, call, path, result)
                 if last_status and (status := self._last_statuses.get(tracee.pid)):
                     self._compare_statuses(*last_status, *status)
+            elif path and operation == "readlink" and result > 0:
+                self._collector.add_input_link("link", path)
             if operation in ("rename", "link"):  # The failure may be due to the second path.
                 self._record_destination(read_new_path(tracee, call))
 
@@ -312,7 +314,9 @@ class Recorder:
     def _add_link_targets(self, real_path: str) -> None:
         """The job has used an open file under its real path, which depends on the links that it followed."""
         for path, target in self._link_targets:
-            if target == real_path:
+            if target == real_path and not self._collector.get_name(path):
+                self._collector.add_input_link("target", path)
+            elif target == real_path:
                 self._collector.add_fact("target", path, self._context.label_path(real_path))
 
     def _compare_statuses(self, first_path: str, first: FileStatus, path: str, status: FileStatus) -> None:

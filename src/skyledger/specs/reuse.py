@@ -5,7 +5,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec.structs import asdict
 
-from skyledger.specs.pipeline import PipelineSpec
+from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.stages import Dimension
 from skyledger.specs.stored import AddedIn, StoredMap
 
@@ -135,9 +135,8 @@ class ReuseSpec(StoredMap, frozen=True):
         if spec.reuse_environments or (origin.pipeline.has_records and not spec.is_builtin):
             del settings["environment"]  # Each row's digest decides (R18).
         differences = [name for name in settings if settings[name] != earlier[name]]
-        # A job may have seen another's state. Results of isolated jobs remain valid when the key is added.
-        if pipeline.has_records and earlier_spec.shares_module_state > spec.shares_module_state:
-            differences.append("shares_module_state")
+        if pipeline.has_records and not spec.is_builtin:
+            differences += _list_removed_waivers(earlier_spec, spec)
         if origin.pipeline.has_records:  # Its records omit the files that these columns locate.
             removed = sorted(set(earlier_spec.unchecked_inputs) - set(spec.unchecked_inputs))
             differences += [
@@ -146,6 +145,13 @@ class ReuseSpec(StoredMap, frozen=True):
         if is_strict and version not in (pipeline.version, *self.reuse_versions.get(stage, ())):
             differences.append("version")  # R18.2
         return differences + _list_code_differences(pipeline, origin, stage)
+
+
+def _list_removed_waivers(earlier: StageSpec, spec: StageSpec) -> list[str]:
+    """Results remain valid when such a key is added, but removing it may be meant to correct them."""
+    # With either of the first two, a job may have seen another's state.
+    keys = [] if spec.shares_module_state or spec.in_worker else ["shares_module_state", "in_worker"]
+    return [key for key in (*keys, "checks_exit_codes") if getattr(earlier, key) > getattr(spec, key)]
 
 
 def _describe_role(pipeline: PipelineSpec, name: StageName) -> object:
