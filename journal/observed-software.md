@@ -60,7 +60,7 @@ The differential test found none of the last three; a tester who read the exclus
 ## Smaller decisions
 
 - **The import hook reports, and changes no lookup.** The prototype's made the importer probe five names in each directory. This one keeps Python's listing, and sends the matching entries.
-- **Closed imports are checked once a second for each machine.** They cannot affect a job any more. Open, mapped and own files are checked at every completion.
+- **Closed imports are checked at 200 files a second for each machine.** They cannot affect a job any more. Checking all 1,052 of astropy, pandas and scipy once a second cost a one-slot worker 11 CPU-ms for each job on a busy machine, against 3.7 now. Open, mapped and own files are checked at every completion.
 - **One name with two contents** conflicts only if neither attempt's set of contents includes the other's, because one job may run two programs called `python`.
 - **A job's own change makes a file opaque.** Discarding an attempt for its own append or hard link would repeat for ever.
 - **`submit`'s record is strict.** A file that a job uses, and that was not submitted, stops the worker. The alternative let a site's leftover calibration into a release.

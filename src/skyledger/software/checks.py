@@ -19,6 +19,7 @@ from skyledger.system.mounts import list_immutable_devices, list_network_devices
 
 # A closed file cannot affect a job any more. Its check only notices that the process is outdated.
 CLOSED_FILES_INTERVAL_NS = 1_000_000_000
+CLOSED_FILES_PER_INTERVAL = 200  # More files are checked less often, which bounds the cost to about 0.1%.
 MOUNT_TABLE_INTERVAL_S = 60
 MAX_CACHED_RECORD_COUNT = 32
 
@@ -102,7 +103,8 @@ class AttemptChecker:
     def _check_closed_files(self, layer: _Layer) -> str | None:
         table, now_ns = self._hasher.table, time.monotonic_ns()
         checked_at_ns = int.from_bytes(table.read_value(layer.closed_files_key) or b"")
-        if not layer.closed_files or 0 <= now_ns - checked_at_ns < CLOSED_FILES_INTERVAL_NS:
+        interval_ns = CLOSED_FILES_INTERVAL_NS * max(1, len(layer.closed_files) // CLOSED_FILES_PER_INTERVAL)
+        if not layer.closed_files or 0 <= now_ns - checked_at_ns < interval_ns:
             return None
         if not (path := self._check_files(layer.closed_files)):
             table.write_value(layer.closed_files_key, now_ns.to_bytes(32))
