@@ -82,7 +82,7 @@ async def _check_silent_sites(
     deadline = get_time() + SILENCE_TIMEOUT_S
     while True:
         status = await client.get_status(campaign)
-        for name, report in (await _fetch_reports(client)).items():
+        for name, report in (await _fetch_reports(client, campaign)).items():
             status.sites[name].stale |= report.ledger_age_s > STALE_AFTER_S + SILENCE_TIMEOUT_S
         silent_sites = (site for site in status.sites.values() if site.stale)
         job_count = sum(site.owned_job_count - site.accepted_job_count for site in silent_sites)
@@ -94,8 +94,9 @@ async def _check_silent_sites(
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def _fetch_reports(client: OperatorClient) -> dict[str, SiteReport]:
-    return {site: aged.report for site, aged in (await client.call_leader(GET_SITE_REPORTS, None)).items()}
+async def _fetch_reports(client: OperatorClient, campaign: str) -> dict[str, SiteReport]:
+    reports = await client.call_leader(GET_SITE_REPORTS, None)
+    return {site: aged.report.select_campaign(campaign) for site, aged in reports.items()}
 
 
 def _has_operator_pause(actions: list[Action | LedgerEvent]) -> bool:
@@ -113,11 +114,11 @@ async def _wait_for_acceptance(client: OperatorClient, campaign: str) -> Status:
     A site that answers but does not get the pause is returned as stale, because it continues its jobs.
     """
     await client.get_status(campaign)  # This renews the site's own report, which then covers the pause.
-    pause_sequence = (await _fetch_reports(client))[client.site].ledger_sequence
+    pause_sequence = (await _fetch_reports(client, campaign))[client.site].ledger_sequence
     counts, byte_count = None, None
     changed_at = copied_at = get_time()
     while True:
-        reports = await _fetch_reports(client)
+        reports = await _fetch_reports(client, campaign)
         unpaused_sites = [site for site in reports if reports[site].ledger_sequence < pause_sequence]
         status = await client.get_status(campaign)
         if status.state == "running":

@@ -51,7 +51,9 @@ class JobExcluder:
         if scheduler is None:
             self._withheld = {}
             return REVIEW_INTERVAL_S
-        self._reporter.refresh_report()  # The limits must count every job that is excluded below.
+        self._reporter.refresh_report(
+            campaign.name
+        )  # The limits must count every job that is excluded below.
         reports = [aged.report for aged in self._reporter.collect_reports(campaign.name).values()]
         self._excess_stages = stages = {
             stage for site, stage in find_excess_failures(campaign.ledger, reports) if site == campaign.site

@@ -2,10 +2,9 @@
 
 import asyncio
 import itertools
+import math
 import time
 from dataclasses import dataclass
-
-from msgspec.structs import replace
 
 from skyledger.ledger import view
 from skyledger.ledger.outages import estimate_fence_cost
@@ -41,6 +40,7 @@ class _Trackers:
     stalls: StallDetector
     estimator: FinishEstimator | None  # None before the first campaign.
     summary: OpenCampaign | None = None  # From the latest status.
+    action_count: int = 0  # The actions that `summary` reflects.
 
 
 class QueryHandler:
@@ -73,7 +73,7 @@ class QueryHandler:
             await self.build_status(campaign)
         if not campaigns:
             await self.build_status(None)
-        return SAMPLE_INTERVAL_S
+        return SAMPLE_INTERVAL_S * math.sqrt(len(campaigns) or 1)  # Each status visits every campaign.
 
     async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
         context = self._context
@@ -81,15 +81,14 @@ class QueryHandler:
         if services := self._campaigns.services.get(query.campaign or (latest.name if latest else "")):
             await services.external_inputs.wait_for_last_blocks()
         await context.group.confirm_leadership()
-        self._reporter.refresh_report()
-        status = await self.build_status(
-            context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
-        )
+        queried = context.get_campaign(query.campaign) if query.campaign else context.machine.latest_campaign
+        self._reporter.refresh_report(queried.name if queried else None)
+        status = await self.build_status(queried)
         for campaign in context.machine.ledger.list_open_campaigns():
-            if not (trackers := self._get_trackers(campaign.name)).summary:
+            if (trackers := self._get_trackers(campaign.name)).action_count < len(campaign.actions):
                 await self.build_status(context.get_campaign(campaign.name))
             if trackers.summary:
-                status.open_campaigns.append(replace(trackers.summary, share=campaign.share))
+                status.open_campaigns.append(trackers.summary)
         return status
 
     async def confirm_ledger(self, _caller: Identity, _request: None) -> list[str]:
@@ -147,6 +146,7 @@ class QueryHandler:
                 await self._freezer.unfreeze_view(campaign)
             ledger, reports = self._context.machine.ledger, self._reporter.collect_reports()
             records = campaign.ledger if campaign else None
+            action_count = len(records.actions) if records else 0
             status = view.build_status(ledger, records, reports, self._context.site, time.time())
             if campaign is None:
                 status.stale = not is_fresh
@@ -166,7 +166,9 @@ class QueryHandler:
                 status.add_problems(trackers.stalls.update_problems(status, activities, get_time()))
                 if trackers.estimator:
                     trackers.estimator.add_estimate(status, reports, get_time())
-            trackers.summary = view.describe_open_campaign(records, status, reports) if records else None
+            if records:
+                trackers.summary = view.describe_open_campaign(records, status, reports)
+                trackers.action_count = action_count
             return status
 
     def _get_trackers(self, name: str | None) -> _Trackers:

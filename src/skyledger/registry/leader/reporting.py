@@ -1,7 +1,7 @@
 """Describes this site to the other sites."""
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -23,6 +23,8 @@ from skyledger.system.clock import get_time
 
 MAX_PROBLEMS_PER_SOURCE = 32
 MAX_REPORT_AGE_S = 0.2  # Below the peers' poll interval, so that each poll gets a new version.
+
+CampaignSource = Callable[[SiteReport], SiteReport]
 
 
 def list_done_blocks(campaign: SiteCampaign) -> tuple[tuple[int, int, int], ...]:
@@ -69,20 +71,26 @@ class Reporter:
         self._receiver = receiver
         self._node_health = node_health
         # By current campaign, oldest first: what adds its state to the site's report.
-        self.campaign_sources: dict[str, Callable[[SiteReport], SiteReport]] = {}
+        self.campaign_sources: dict[str, CampaignSource] = {}
         self._versions = itertools.count(1)
         self._report = context.build_empty_report(context.site)
+        self._known_sites = -1, set[str]()  # With the ledger's sequence.
         self._started_at = get_time()
         self._built_at = float("-inf")
 
-    def refresh_report(self) -> None:
-        """Make the next reports count every job that is done now."""
-        self._report, self._built_at = self._build_report(), get_time()
+    def refresh_report(self, campaign: str | None = None) -> None:
+        """Make the next reports count every job that is done now, of `campaign` or of all."""
+        parts = {part.campaign: part for part in (*self._report.others, replace(self._report, others=()))}
+        if campaign and campaign in parts and len(parts) > 1 and parts.keys() == self.campaign_sources.keys():
+            parts[campaign] = self._build_report([self.campaign_sources[campaign]])
+            self._report = _combine_reports(self._report, list(parts.values()))
+        else:
+            self._report, self._built_at = self._build_report(self.campaign_sources.values()), get_time()
 
     def collect_reports(self, campaign: str | None = None) -> dict[str, AgedReport]:
         """Without `campaign`, each report is about the site's latest, and has the others."""
         has_new_owners = any(
-            item.ledger.ownership_sequence > self._report.ledger_sequence
+            item.ledger.ownership_sequence > self._report.select_campaign(item.name).ledger_sequence
             for item in self._context.machine.current_campaigns
         )
         # An operator's certificate is in use only while the command runs.
@@ -92,7 +100,9 @@ class Reporter:
         reports = self._peers.get_reports() | {self._context.site: AgedReport(self._report, 0.0)}
         reports = {site: reports[site] for site in self._context.cluster.sites}
         # The counts must include a site that has left the cluster file.
-        for site in sorted(self._context.machine.ledger.list_known_sites() - reports.keys()):
+        if self._known_sites[0] != (ledger := self._context.machine.ledger).sequence:
+            self._known_sites = ledger.sequence, ledger.list_known_sites()
+        for site in sorted(self._known_sites[1] - reports.keys()):
             reports[site] = AgedReport(self._context.build_empty_report(site), get_time() - self._started_at)
         return select_reports(reports, campaign) if campaign else reports
 
@@ -100,7 +110,7 @@ class Reporter:
         omitted, reports, now = {caller.site, *omitted_sites}, self.collect_reports(), get_time()
         return [replace(aged, sender_time=now) for site, aged in reports.items() if site not in omitted]
 
-    def _build_report(self) -> SiteReport:
+    def _build_report(self, sources: Iterable[CampaignSource]) -> SiteReport:
         context = self._context
         if context.is_rejoining:  # The other services have not started.
             report = replace(
@@ -139,9 +149,7 @@ class Reporter:
             ledger_age_s=self._link.age_s,
             has_store_route=self._store_routes.has_route,
         )
-        return _combine_reports(
-            report, [extend_report(report) for extend_report in self.campaign_sources.values()]
-        )
+        return _combine_reports(report, [extend_report(report) for extend_report in sources])
 
     def _describe_capacity(self) -> Capacity:
         capacity = Capacity(
