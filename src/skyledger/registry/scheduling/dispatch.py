@@ -28,6 +28,8 @@ from skyledger.registry.validation import validate_poll
 REVIEWS_PER_TICK = 512
 OFFERS_PER_STEP = 64  # The event loop must also send Raft's heartbeats.
 
+States = list[tuple[CampaignDispatch, WorkerState]]  # Each running campaign, with its record of one worker.
+
 
 @dataclass(slots=True)
 class Instructions:
@@ -162,7 +164,7 @@ class DispatchMachine:
         if has_news:  # A review announces it.
             self._due_workers = deque(reversed(self.workers.workers.values()))
 
-    def _list_states(self, worker: WorkerState) -> list[tuple[CampaignDispatch, WorkerState]]:
+    def _list_states(self, worker: WorkerState) -> States:
         """Return each campaign's record of `worker`. A new campaign gets it here, at the next review."""
         states = []
         for campaign in self.campaigns.values():
@@ -290,19 +292,23 @@ class DispatchMachine:
         if reply := self._build_reply(worker, request, states, now):
             worker.open_poll, worker.answered_sequence = None, request.sequence
             self._send_reply(worker.session, worker.name, request.sequence, reply)
-        return reply
+            return reply
+        for campaign, state in states:
+            if not (
+                state.is_idle
+                or (self._allows_leases(campaign) and campaign.scheduler.can_lease(state.resources.can_hold))
+            ):
+                campaign.add_idle_worker(state)
+        return None
 
     def _build_reply(
-        self,
-        worker: WorkerState,
-        request: PollRequest,
-        states: list[tuple[CampaignDispatch, WorkerState]],
-        now: float,
+        self, worker: WorkerState, request: PollRequest, states: States, now: float
     ) -> PollReply | None:
         record_check = self.workers.evidence.get_unsent_record_check(request)
         parts, outdated, active = [], None, []
-        for campaign, _ in states:
-            parts.append(part := campaign.select_part(request))
+        for campaign, state in states:
+            part = campaign.select_part(request)
+            parts.append((campaign, state, part))
             record_check = record_check or campaign.leases.evidence.get_unsent_record_check(request)
             if part.announced != campaign.ledger.pipeline_digest:
                 if outdated:  # A reply has one pipeline, which may be large.
@@ -311,46 +317,31 @@ class DispatchMachine:
             if part.campaign == campaign.name and not part.backlog and self._allows_leases(campaign):
                 active.append(campaign)
         leases = self._grant_leases(states, active, now)
-        has_news = bool(outdated or record_check) or any(
+        has_news = bool(outdated or record_check)
+        replies: list[PollReply] = []
+        for campaign, state, part in parts:
+            reply = campaign.build_reply(request.sequence, state, part, leases.get(campaign.name, []), now)
+            if reply.leases:
+                has_news, worker.last_lease_id = True, max(worker.last_lease_id, state.last_lease_id)
+            has_news = has_news or _has_instructions(reply, part)
+            if campaign is outdated:
+                replies.insert(0, replace(reply, pipeline=campaign.ledger.pipeline))
+            else:
+                replies.append(reply)
+        if not (has_news or self._has_ended_campaign(request)):
+            return None
+        first = replies[0] if replies else PollReply(request.sequence, None, [], [])
+        if record_check or len(replies) > 1:
+            return replace(first, record_check=record_check, others=tuple(replies[1:]))
+        return first
+
+    def _has_ended_campaign(self, request: PollRequest) -> bool:
+        return any(
             part.announced and part.subject not in self.campaigns for part in (request, *request.others)
         )
-        replies: list[PollReply] = []
-        for (campaign, state), part in zip(states, parts, strict=True):
-            is_loaded, scheduler = part.campaign == campaign.name, campaign.scheduler
-            reply = PollReply(
-                request.sequence,
-                campaign.ledger.spec.plan,
-                leases.get(campaign.name, []),
-                scheduler.cancel_leases(state, now) if is_loaded and state.leases else [],
-                campaign.ledger.pipeline if campaign is outdated else None,
-                scheduler.list_recalled_leases(state, now) if is_loaded and state.leases else (),
-                campaign.leases.evidence.get_unsent_check(part),
-                slot_quota=state.slot_quota,
-            )
-            has_news = has_news or bool(
-                reply.leases or reply.cancelled_lease_ids or reply.recalled_lease_ids or reply.file_check
-            )
-            has_news = has_news or (is_loaded and state.slot_quota is None and part.slot_quota is not None)
-            replies.insert(0 if campaign is outdated else len(replies), reply)
-            if reply.leases:
-                worker.last_lease_id = max(worker.last_lease_id, state.last_lease_id)
-        if has_news:
-            first, *others = replies or [PollReply(request.sequence, None, [], [])]
-            return (
-                replace(first, record_check=record_check, others=tuple(others))
-                if record_check or others
-                else first
-            )
-        for (campaign, state), part in zip(states, parts, strict=True):
-            if part.campaign == campaign.name and not (
-                state.is_idle
-                or (self._allows_leases(campaign) and campaign.scheduler.can_lease(state.resources.can_hold))
-            ):
-                campaign.add_idle_worker(state)
-        return None
 
     def _grant_leases(
-        self, states: list[tuple[CampaignDispatch, WorkerState]], active: list[CampaignDispatch], now: float
+        self, states: States, active: list[CampaignDispatch], now: float
     ) -> dict[str, list[Lease]]:
         if len(states) == 1:
             ((campaign, state),) = states
@@ -387,3 +378,9 @@ class DispatchMachine:
         if site in modes.fenced or (site in modes.drained and not campaign.withholds_surplus):
             return False
         return self.knows_all_leases and not (self._registry.is_paused or campaign.ledger.is_paused)
+
+
+def _has_instructions(reply: PollReply, request: PollRequest) -> bool:
+    """A lower quota comes with another campaign's leases, so only its end needs a reply of its own."""
+    ends_quota = reply.slot_quota is None and request.slot_quota is not None
+    return bool(reply.cancelled_lease_ids or reply.recalled_lease_ids or reply.file_check or ends_quota)

@@ -19,7 +19,7 @@ from skyledger.registry.scheduling.attribution import FailureAttributor
 from skyledger.registry.scheduling.health import MachineHealth
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.queue import RunQueue
-from skyledger.registry.scheduling.sizing import WorkerBudget
+from skyledger.registry.scheduling.sizing import WorkerBudget, is_occupied
 from skyledger.registry.scheduling.stragglers import DurationEstimator
 from skyledger.specs.stages import Dimension
 
@@ -132,6 +132,10 @@ class GrantBuilder:
                     reader_quota -= len(lease.jobs)
                     if reader_quota <= 0:
                         return
+                elif not large_job and is_occupied(
+                    self.worker, self.budget.durations, self.queue.max_job_bytes
+                ):
+                    return  # Selecting jobs only to find no room for them is a fifth of a poll's cost.
             elif selected.resources == NO_RESOURCES:
                 return  # No job is smaller.
             else:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from skyledger.protocol.resources import Resources
-from skyledger.protocol.work import PollRequest
+from skyledger.protocol.work import Lease, PollReply, PollRequest
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
 from skyledger.registry.scheduling.scheduler import Scheduler
@@ -44,6 +44,20 @@ class CampaignDispatch:
             stages=(),
             slot_quota=None,
             others=(),
+        )
+
+    def build_reply(
+        self, sequence: int, worker: WorkerState, part: PollRequest, leases: list[Lease], now: float
+    ) -> PollReply:
+        has_leases = bool(worker.leases) and part.campaign == self.name
+        return PollReply(
+            sequence,
+            self.ledger.spec.plan,
+            leases,
+            self.scheduler.cancel_leases(worker, now) if has_leases else [],
+            recalled_lease_ids=self.scheduler.list_recalled_leases(worker, now) if has_leases else (),
+            file_check=self.leases.evidence.get_unsent_check(part),
+            slot_quota=worker.slot_quota,
         )
 
     def add_idle_worker(self, worker: WorkerState) -> None:

@@ -65,7 +65,7 @@ class WorkerBudget:
         self._run_job_s = 0.0
         self._total = self._create_capacity()
         self._free = self._create_capacity()
-        self._durations = durations
+        self.durations = durations
         # Leases shrink as work runs out, so that all workers finish together.
         self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), HORIZON_S)
         self._whole_block_s = min(runnable_s, MAX_WHOLE_BLOCK_S)
@@ -122,20 +122,20 @@ class WorkerBudget:
         if available_count * mean_s <= self._whole_block_s * slot_count:
             return available_count
         job_count = min(free, slot_count) * jobs_per_slot
-        if self._durations.graph.inputs[block]:
+        if self.durations.graph.inputs[block]:
             job_count = max(job_count, self._patch_lease_s / mean_s)
         return min(available_count, max(1, int(job_count)))
 
     def _estimate_job_seconds(self, block: int) -> float | None:
-        estimate = self._durations.estimate_duration(block)
+        estimate = self.durations.estimate_duration(block)
         return max(estimate.mean_s, self._estimate_job_bytes(block) / SLOT_BYTES_PER_S) if estimate else None
 
     def _estimate_run_job_seconds(self, block: int) -> float:
         """Return 0 unless the block is leased in runs. Until its stage is timed, assume a source's time."""
         if self._estimate_job_bytes(block) < MIN_LARGE_JOB_BYTES:
             return 0.0
-        sources = self._durations.graph.get_stage(block).sources
-        return self._estimate_job_seconds(block) or max(map(self._durations.get_mean_seconds, sources))
+        sources = self.durations.graph.get_stage(block).sources
+        return self._estimate_job_seconds(block) or max(map(self.durations.get_mean_seconds, sources))
 
     def _add_load(self, job: Resources, load: float) -> None:
         self._loads[job] = self._loads.get(job, 0.0) + load
