@@ -12,13 +12,10 @@ import time
 import traceback
 from collections.abc import Callable, Mapping
 from types import FrameType
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from skyledger.net.busy import BusyMarker
 from skyledger.net.rpc import Method
-
-if TYPE_CHECKING:
-    from skyledger.net.transport import TlsNetwork
 
 CHECK_INTERVAL_S = 0.05
 IDLE_INTERVAL_S = 10.0  # Sending this often keeps the connections open, since a dial could be too slow.
@@ -65,11 +62,17 @@ class ProgressProbe(NamedTuple):
         return object() if self.busy_marker.is_busy else self.loop_probe.take_sample()
 
 
+class MessageSender(Protocol):
+    def send(self, target: str, method: Method[Any, None], message: Any) -> None: ...
+
+    async def close(self) -> None: ...
+
+
 class KeepaliveSender:
     """Runs in a `LoopThread`, with connections of its own. The probed loop replaces `table`'s values."""
 
     def __init__(
-        self, create_network: Callable[[], "TlsNetwork"], probe: ProgressProbe, table: dict[str, Keepalives]
+        self, create_network: Callable[[], MessageSender], probe: ProgressProbe, table: dict[str, Keepalives]
     ) -> None:
         self._network = create_network()
         self._probe = probe

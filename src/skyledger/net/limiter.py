@@ -8,7 +8,7 @@ import asyncio
 import math
 from collections import OrderedDict, deque
 
-from skyledger.net.rpc import ErrorCode, RpcError, TrafficClass
+from skyledger.net.calls import ErrorCode, RpcError, TrafficClass
 from skyledger.system.clock import get_time
 
 PERMIT_COUNTS = {

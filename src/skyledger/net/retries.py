@@ -6,7 +6,7 @@ import random
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from skyledger.net.rpc import RpcError
+from skyledger.net.calls import RpcError
 from skyledger.system.clock import get_time
 from skyledger.system.deadlines import get_deadline
 

@@ -1,15 +1,13 @@
 """R13, R14: a process serves only callers of its own cluster and version. This module does no I/O."""
 
 import asyncio
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import msgspec
 
 from skyledger.config.cluster import Role
+from skyledger.net.calls import Method
 from skyledger.system.version import INITIAL_CLUSTER_VERSION, describe_old_build, get_max_cluster_version
-
-if TYPE_CHECKING:
-    from skyledger.net.rpc import Method
 
 
 class Hello(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -87,7 +85,7 @@ class PeerValidator:
             )
         return None
 
-    def check_request(self, method: "Method[Any, Any]", caller_site: str, caller: Hello) -> str | None:
+    def check_request(self, method: Method[Any, Any], caller_site: str, caller: Hello) -> str | None:
         """Return the reason to refuse a request or a one-way message, if there is one."""
         if method.is_diagnostic or (mismatch := self.find_mismatch(caller_site, caller)) is None:
             return None
@@ -99,7 +97,7 @@ class PeerValidator:
             self.mismatch_seen.set()
 
     def record_reply(
-        self, method: "Method[Any, Any]", server_site: str, server_role: Role, server: Hello
+        self, method: Method[Any, Any], server_site: str, server_role: Role, server: Hello
     ) -> None:
         """A process without a directory joins the cluster of the first leader of its site that serves it.
 
