@@ -17,12 +17,12 @@ from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
 from skyledger.node.routes import CONCLUSIVE_PROBE_S, PROBE_TIMEOUT_S, measure_routes, probe_connection
 from skyledger.protocol.leadership import (
-    MEASURE_FITNESS,
+    MEASURE_CONNECTIVITY,
     PING_PADDED,
     PING_REGISTRY,
     TAKE_LEADERSHIP,
-    Fitness,
-    FitnessQuery,
+    ConnectivityQuery,
+    ConnectivityReport,
     Handover,
 )
 from skyledger.raft.group import RaftGroup
@@ -36,8 +36,8 @@ logger = logging.getLogger(__name__)
 ROUND_INTERVAL_S = 2.0
 # Every so many rounds, a leader opens a connection to one target at its own site, and to one at another.
 LOCAL_CONNECTION_ROUNDS, REMOTE_CONNECTION_ROUNDS = 2, 6
-COMPARED_ROUND_COUNT = 2  # They follow the round in which the leader has found its deficit.
-SHARED_DEFICIT_INTERVAL_S = 10.0  # Between comparisons, while no peer is fitter and nothing changes.
+COMPARED_ROUND_COUNT = 2  # They follow the round in which the leader has found its faults.
+SHARED_FAULTS_INTERVAL_S = 10.0  # Between comparisons, while no peer is fitter and nothing changes.
 CALL_TIMEOUT_S = PROBE_TIMEOUT_S + 2.0
 RETRY_RANGE_S = (10.0, 600.0)  # After a handover that did not elect the successor.
 MAX_PROBED_STORES = 32
@@ -45,7 +45,7 @@ SLOW_PROBE_S = 2 * (PEER_TIMEOUT_S - POLL_INTERVAL_S)  # On a slower route, a si
 FAST_PROBE_S = SLOW_PROBE_S - 0.2  # The limit for a successor. The hysteresis keeps jitter from electing.
 
 
-class Deficit(NamedTuple):
+class LeaderFaults(NamedTuple):
     """What a node lacks as a leader, the worst first. The lower of two is the fitter node's."""
 
     has_fault: bool = False
@@ -56,11 +56,11 @@ class Deficit(NamedTuple):
     unreachable_node_count: int = 0
 
 
-class DeficitPair(NamedTuple):
+class LeaderFaultsPair(NamedTuple):
     """The second field breaks ties, so that a slow route ranks between a fast one and none."""
 
-    on_fast_routes: Deficit = Deficit()
-    on_all_routes: Deficit = Deficit()
+    on_fast_routes: LeaderFaults = LeaderFaults()
+    on_all_routes: LeaderFaults = LeaderFaults()
 
 
 class LeadershipMonitor:
@@ -91,26 +91,26 @@ class LeadershipMonitor:
         self._is_replica_lagging = False  # The ledger's replica lacks an entry that is over a round old.
 
     async def run(self) -> None:
-        shared_deficit, compared_at = DeficitPair(), get_time()
+        shared_faults, compared_at = LeaderFaultsPair(), get_time()
         for sample in self._iterate_connection_samples():
             await self._wait_for_next_round()
             if self.group.leader != self._node:  # `is_leader` would omit a leader that is not a voter.
                 continue
-            term, fitness = self.group.term, await self.measure_fitness(sample)
-            if fitness.connection_failures:
-                fitness = await self.measure_fitness(self._other_targets)
-            deficit = _compute_deficit_pair(self._compute_min_deficit, [fitness])
-            is_due = deficit != shared_deficit or get_time() > compared_at + SHARED_DEFICIT_INTERVAL_S
-            if any(deficit.on_fast_routes) and is_due:
-                if successor := await self._find_successor(term, fitness):
-                    await self._hand_over(term, successor, fitness)
+            term, report = self.group.term, await self.measure_connectivity(sample)
+            if report.connection_failures:
+                report = await self.measure_connectivity(self._other_targets)
+            faults = _compute_faults_pair(self._compute_min_faults, [report])
+            is_due = faults != shared_faults or get_time() > compared_at + SHARED_FAULTS_INTERVAL_S
+            if any(faults.on_fast_routes) and is_due:
+                if successor := await self._find_successor(term, report):
+                    await self._hand_over(term, successor, report)
                 compared_at = get_time()
-            shared_deficit = deficit
+            shared_faults = faults
 
-    async def answer_query(self, query: FitnessQuery) -> Fitness:
-        return await self.measure_fitness(self._other_targets if query.probes_connections else ())
+    async def answer_query(self, query: ConnectivityQuery) -> ConnectivityReport:
+        return await self.measure_connectivity(self._other_targets if query.probes_connections else ())
 
-    async def measure_fitness(self, connection_targets: Sequence[str]) -> Fitness:
+    async def measure_connectivity(self, connection_targets: Sequence[str]) -> ConnectivityReport:
         probes, loop_delay_s = await measure_routes(self._network, self._node, self._other_targets)
         # The padding would delay concurrent probes, and would only add load to a slow route.
         connection_targets = [target for target in connection_targets if probes[target].is_prompt]
@@ -121,7 +121,7 @@ class LeadershipMonitor:
         for target, can_connect in zip(connection_targets, connections, strict=True):
             is_conclusive = can_connect or probes[target].duration_s <= CONCLUSIVE_PROBE_S
             routes[target] = can_connect if is_conclusive else None
-        return Fitness(
+        return ConnectivityReport(
             self._find_fault(),
             [target for target, is_reachable in routes.items() if is_reachable],
             [target for target, is_reachable in routes.items() if is_reachable is False],
@@ -133,14 +133,14 @@ class LeadershipMonitor:
 
     async def check_election(self, _caller: Identity, _request: None) -> bool:
         """Return whether this node and the peers that it exchanges messages with can elect a leader."""
-        peers, query = self.group.peers, FitnessQuery(self.group.name, probes_connections=False)
+        peers, query = self.group.peers, ConnectivityQuery(self.group.name, probes_connections=False)
         replies = zip(
             peers, await gather_results(self._poll_peer(peer, query) for peer in peers), strict=True
         )
         voters = [
             peer
-            for peer, fitness in replies
-            if fitness and not fitness.fault and self._node not in fitness.unreachable_nodes
+            for peer, report in replies
+            if report and not report.fault and self._node not in report.unreachable_nodes
         ]
         is_majority = 2 * (len(voters) + 1) > len(peers) + 1
         return is_majority and not self._find_fault() and self.group.leader not in voters
@@ -166,27 +166,30 @@ class LeadershipMonitor:
     def _find_fault(self) -> str | None:
         return self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter")
 
-    async def _find_successor(self, term: int, first_fitness: Fitness) -> str | None:
+    async def _find_successor(self, term: int, first_report: ConnectivityReport) -> str | None:
         """Return the fittest peer whose worst round was better than this node's best."""
-        own_rounds, peer_rounds = [first_fitness], {peer: list[Fitness]() for peer in self.group.peers}
-        deficits: dict[str, DeficitPair] = {}
+        own_rounds, peer_rounds = (
+            [first_report],
+            {peer: list[ConnectivityReport]() for peer in self.group.peers},
+        )
+        all_faults: dict[str, LeaderFaultsPair] = {}
         for index in range(COMPARED_ROUND_COUNT):
             await self._wait_for_next_round()
-            # A successor must pass every probe, or it could hand back. A shared deficit ends in round 0.
-            query = FitnessQuery(self.group.name, index > 0 or bool(first_fitness.connection_failures))
+            # A successor must pass every probe, or it could hand back. Shared faults end in round 0.
+            query = ConnectivityQuery(self.group.name, index > 0 or bool(first_report.connection_failures))
             polls = gather_results([self._poll_peer(peer, query) for peer in peer_rounds])
-            fitness, replies = await gather_pair(self.answer_query(query), polls)
-            own_rounds.append(fitness)
-            own_deficit, deficits = _compute_deficit_pair(self._compute_min_deficit, own_rounds), {}
+            report, replies = await gather_pair(self.answer_query(query), polls)
+            own_rounds.append(report)
+            own_faults, all_faults = _compute_faults_pair(self._compute_min_faults, own_rounds), {}
             for (peer, rounds), reply in zip(peer_rounds.items(), replies, strict=True):
                 if reply and not reply.fault:
                     rounds.append(reply)
-                    if (deficit := _compute_deficit_pair(self._compute_max_deficit, rounds)) < own_deficit:
-                        deficits[peer] = deficit
-            if not deficits or (self.group.leader, self.group.term) != (self._node, term):
+                    if (faults := _compute_faults_pair(self._compute_max_faults, rounds)) < own_faults:
+                        all_faults[peer] = faults
+            if not all_faults or (self.group.leader, self.group.term) != (self._node, term):
                 return None
-            peer_rounds = {peer: peer_rounds[peer] for peer in deficits}
-        return min(deficits, key=lambda peer: (peer == self._failed_successor, deficits[peer]))
+            peer_rounds = {peer: peer_rounds[peer] for peer in all_faults}
+        return min(all_faults, key=lambda peer: (peer == self._failed_successor, all_faults[peer]))
 
     async def _wait_for_next_round(self) -> None:
         await asyncio.sleep(self._round_started_at + ROUND_INTERVAL_S - get_time())
@@ -195,16 +198,16 @@ class LeadershipMonitor:
             self._is_replica_lagging = self._ledger_group.applied_index < self._ledger_commit_index
             self._ledger_commit_index = self._ledger_group.known_commit_index
 
-    async def _poll_peer(self, peer: str, query: FitnessQuery) -> Fitness | None:
+    async def _poll_peer(self, peer: str, query: ConnectivityQuery) -> ConnectivityReport | None:
         timeout_s = CALL_TIMEOUT_S + (PROBE_TIMEOUT_S if query.probes_connections else 0.0)
         with suppress(RpcError):
-            return await self._network.call(peer, MEASURE_FITNESS, query, timeout_s=timeout_s)
+            return await self._network.call(peer, MEASURE_CONNECTIVITY, query, timeout_s=timeout_s)
         return None
 
-    async def _hand_over(self, term: int, successor: str, fitness: Fitness) -> None:
-        name, nodes = self.group.name, ", ".join(_list_unusable_nodes(fitness)) or "a leader of the ledger"
-        cause = fitness.fault or f"it cannot reach {nodes} within {SLOW_PROBE_S:g} s"
-        if fitness.connection_failures:
+    async def _hand_over(self, term: int, successor: str, report: ConnectivityReport) -> None:
+        name, nodes = self.group.name, ", ".join(_list_unusable_nodes(report)) or "a leader of the ledger"
+        cause = report.fault or f"it cannot reach {nodes} within {SLOW_PROBE_S:g} s"
+        if report.connection_failures:
             cause += "; new connections or large segments fail, so check its firewall and its MTU"
         logger.warning("%s: %s hands over to %s, because %s", name, self._node, successor, cause)
         try:
@@ -222,34 +225,36 @@ class LeadershipMonitor:
             self._failed_successor = None
             self._backoff.reset_delay()
 
-    def _compute_min_deficit(self, rounds: Sequence[Fitness]) -> Deficit:
+    def _compute_min_faults(self, rounds: Sequence[ConnectivityReport]) -> LeaderFaults:
         """Count only what has failed in every round."""
-        return self._compute_deficit(
+        return self._compute_faults(
             {node for node in self._targets if all(node in each.unreachable_nodes for each in rounds)},
             has_fault=all(each.fault for each in rounds),
             lacks_ledger=all(each.ledger_leader in (None, *each.unreachable_nodes) for each in rounds),
         )
 
-    def _compute_max_deficit(self, rounds: Sequence[Fitness]) -> Deficit:
+    def _compute_max_faults(self, rounds: Sequence[ConnectivityReport]) -> LeaderFaults:
         """Count whatever has not worked in every round."""
-        return self._compute_deficit(
+        return self._compute_faults(
             {node for node in self._targets if any(node not in each.reachable_nodes for each in rounds)},
             has_fault=False,
             lacks_ledger=any(each.ledger_leader not in each.reachable_nodes for each in rounds),
         )
 
-    def _compute_deficit(
+    def _compute_faults(
         self, unreachable_nodes: set[str], *, has_fault: bool, lacks_ledger: bool
-    ) -> Deficit:
+    ) -> LeaderFaults:
         def lacks_majority(site: str) -> bool:
             nodes = self._cluster.list_nodes(site, Role.REGISTRY)
             return 2 * len(unreachable_nodes.intersection(nodes)) > len(nodes)
 
-        deficit = Deficit(has_fault, unreachable_site_count=sum(map(lacks_majority, self._cluster.all_sites)))
+        faults = LeaderFaults(
+            has_fault, unreachable_site_count=sum(map(lacks_majority, self._cluster.all_sites))
+        )
         if self.group is self._ledger_group or not self._stores:
-            return deficit  # If a site's leader is in the unreachable minority, that leader hands over.
+            return faults  # If a site's leader is in the unreachable minority, that leader hands over.
         store_count = len(set(self._stores) - unreachable_nodes)
-        return deficit._replace(
+        return faults._replace(
             lacks_own_site=lacks_majority(self._site),
             lacks_stores=store_count < self._cluster.get_pack_copies(self._site),
             lacks_ledger=lacks_ledger,
@@ -257,25 +262,26 @@ class LeadershipMonitor:
         )
 
 
-def _list_unusable_nodes(fitness: Fitness) -> list[str]:
+def _list_unusable_nodes(report: ConnectivityReport) -> list[str]:
     """Return the unreachable and the slow targets. The node's own load would move with the leadership."""
     return [
         node
-        for node, duration_s in fitness.probe_durations_s.items()
-        if node in fitness.unreachable_nodes or duration_s - fitness.loop_delay_s > SLOW_PROBE_S
+        for node, duration_s in report.probe_durations_s.items()
+        if node in report.unreachable_nodes or duration_s - report.loop_delay_s > SLOW_PROBE_S
     ]
 
 
-def _exclude_slow_routes(fitness: Fitness) -> Fitness:
-    durations_s = fitness.probe_durations_s
-    fast_nodes = [node for node in fitness.reachable_nodes if durations_s.get(node, 0.0) <= FAST_PROBE_S]
-    return replace(fitness, reachable_nodes=fast_nodes, unreachable_nodes=_list_unusable_nodes(fitness))
+def _exclude_slow_routes(report: ConnectivityReport) -> ConnectivityReport:
+    durations_s = report.probe_durations_s
+    fast_nodes = [node for node in report.reachable_nodes if durations_s.get(node, 0.0) <= FAST_PROBE_S]
+    return replace(report, reachable_nodes=fast_nodes, unreachable_nodes=_list_unusable_nodes(report))
 
 
-def _compute_deficit_pair(
-    compute_deficit: Callable[[Sequence[Fitness]], Deficit], rounds: Sequence[Fitness]
-) -> DeficitPair:
-    return DeficitPair(compute_deficit(list(map(_exclude_slow_routes, rounds))), compute_deficit(rounds))
+def _compute_faults_pair(
+    compute_faults: Callable[[Sequence[ConnectivityReport]], LeaderFaults],
+    rounds: Sequence[ConnectivityReport],
+) -> LeaderFaultsPair:
+    return LeaderFaultsPair(compute_faults(list(map(_exclude_slow_routes, rounds))), compute_faults(rounds))
 
 
 def register_leadership_handlers(
@@ -291,7 +297,7 @@ def register_leadership_handlers(
     async def answer_ping(_caller: Identity, _request: object) -> None:
         pass
 
-    async def measure_fitness(caller: Identity, query: FitnessQuery) -> Fitness:
+    async def measure_connectivity(caller: Identity, query: ConnectivityQuery) -> ConnectivityReport:
         return await get_monitor(caller, query.group).answer_query(query)
 
     async def take_leadership(caller: Identity, handover: Handover) -> None:
@@ -299,5 +305,5 @@ def register_leadership_handlers(
 
     network.register_handler(PING_REGISTRY, answer_ping)
     network.register_handler(PING_PADDED, answer_ping)
-    network.register_handler(MEASURE_FITNESS, measure_fitness)
+    network.register_handler(MEASURE_CONNECTIVITY, measure_connectivity)
     network.register_handler(TAKE_LEADERSHIP, take_leadership)

@@ -10,7 +10,7 @@ from skyledger.protocol.files import Message
 _REGISTRY = (Role.REGISTRY,)
 
 
-class Fitness(Message, frozen=True):
+class ConnectivityReport(Message, frozen=True):
     """One node's measurement of what a leader needs. A target that was only busy is in neither list."""
 
     fault: str | None  # Of the node's own disk or data.
@@ -22,7 +22,7 @@ class Fitness(Message, frozen=True):
     connection_failures: list[str] = []  # The `unreachable_nodes` that only PROBE_CONNECTION has found.
 
 
-class FitnessQuery(Message, frozen=True):
+class ConnectivityQuery(Message, frozen=True):
     group: str
     probes_connections: bool  # Whether to call PROBE_CONNECTION too.
 
@@ -78,8 +78,8 @@ PROBE_CONNECTION = Method(
 PING_PADDED: Method[bytes, None] = Method(
     "leadership.ping_padded", bytes, NoneType, (Role.REGISTRY, Role.STORE), _REGISTRY
 )
-MEASURE_FITNESS = Method(
-    "leadership.measure", FitnessQuery, Fitness, _REGISTRY, _REGISTRY, is_cancellable=True
+MEASURE_CONNECTIVITY = Method(
+    "leadership.measure", ConnectivityQuery, ConnectivityReport, _REGISTRY, _REGISTRY, is_cancellable=True
 )
 # The target replies whether its site's registry lacks a leader, and has a connected majority without faults.
 CHECK_ELECTION: Method[None, bool] = Method(
