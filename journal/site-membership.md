@@ -51,6 +51,7 @@ It was first left out, because nothing can be accepted while one of two storing 
 | `load_cluster` moves it out of `sites` | Chosen. Only connections, formation and the deployment commands use `all_sites`, so forgetting it cannot lose a copy |
 
 Its nodes run the ledger and an empty registry group, which keeps stamps, backups and rebuilds unchanged. It sends no reports, so the fence timer never runs; a takeover would only revoke done jobs. The other sites poll its nodes instead.
+The first build allowed further storing sites. Its second reader found that a lost voter was then never fenced, and that a drain ended although the silent third voter left no quorum. Both need its reports, so such a cluster has exactly three sites.
 
 ## A ledger that is restored to before a rebuild
 
@@ -64,6 +65,7 @@ If the backup is from between the entry and the formation, the number is reused,
 
 ## Later findings
 
+- On real processes, a voter's old machines ran on after a rebuild at new addresses. They changed nothing, but Raft's rejection goes to a node's current address. A replica without a leader now asks the ledger by RPC.
 - A lone site's services waited for other sites' reports, so a backlog of several checkpoints stalled. It now has a timer instead.
 - The first split of a seven-stage plan with 15M jobs takes 0.04 to 0.07 s for 3 to 16 sites, and overloads none by over 2.7%.
 - In a simulation of ten sites, four gave work to the same recipient within a second, which then owned 77 of 212 jobs. Each owner

@@ -58,19 +58,20 @@ ARBITER = '[sites.z]\nregistry = ["z[0-2].invalid:1"]\nstores = []'
 
 
 def test_site_without_stores_votes_and_is_hidden_from_campaigns(tmp_path):
-    cluster = load_sites(tmp_path, "abc", ARBITER)
-    assert (list(cluster.sites), cluster.voting_sites) == (["a", "b", "c"], ("a", "b", "z"))
-    assert cluster.is_ledger_member("z-registry-2") and not cluster.is_ledger_member("c-registry-0")
-    with pytest.raises(InputError, match="only votes; use a or b or c"):
+    cluster = load_sites(tmp_path, "ab", ARBITER)
+    assert (list(cluster.sites), cluster.voting_sites) == (["a", "b"], ("a", "b", "z"))
+    assert cluster.is_ledger_member("z-registry-2")
+    with pytest.raises(InputError, match="only votes; use a or b"):
         cluster.check_site("z")
 
 
 @pytest.mark.parametrize(
     ("names", "header", "message"),
     [
-        ("", ARBITER, "only one of three ledger_sites"),
-        ("a", f"{ARBITER}\n{ARBITER.replace('z', 'y')}", "only one of three ledger_sites"),
-        ("abc", f'ledger_sites = ["a", "b", "c"]\n{ARBITER}', "only one of three ledger_sites"),
+        ("", ARBITER, "one of exactly three"),
+        ("a", f"{ARBITER}\n{ARBITER.replace('z', 'y')}", "one of exactly three"),
+        ("abc", ARBITER, "one of exactly three"),
+        ("ab", f'ledger_sites = ["a"]\n{ARBITER}', "one of exactly three"),
         ("ab", f'{ARBITER}\nworkers = [{{ hosts = "w.invalid" }}]', "give it only a registry"),
     ],
 )

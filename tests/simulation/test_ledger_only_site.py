@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from skyledger.client.sites import SiteChanger
 from skyledger.deploy.health import check_members
 from skyledger.node.registry import REGISTRY_GROUP
-from skyledger.protocol.control import FenceSite
+from skyledger.protocol.control import DrainSite, FenceSite
 from tests.simulation.invariants.consensus import GroupChecker
 from tests.simulation.scripting import simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
@@ -60,3 +60,14 @@ async def test_lost_voter_is_reported_and_votes_again_after_a_rebuild(cluster):
     cluster.destroy_site(WESTHAVEN)
     await asyncio.sleep(10)
     assert not (await operator.get_status()).stale
+
+
+@simulate_cluster(shares=(1, 0), ledger_only_site=NORTHMOOR, worker_count=0)
+async def test_site_without_blocks_is_not_drained_while_the_ledger_needs_it(cluster):
+    await cluster.submit_campaign()
+    for host in cluster.list_hosts(NORTHMOOR):
+        host.kill()
+    await asyncio.sleep(5)
+    await cluster.operators[WESTHAVEN].commit_action(None, DrainSite(WESTHAVEN))
+    await asyncio.sleep(10)
+    assert (await cluster.operators[WESTHAVEN].get_status()).sites[WESTHAVEN].drain == "draining"

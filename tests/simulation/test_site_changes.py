@@ -12,6 +12,7 @@ from skyledger.node import formation
 from skyledger.node.registry import LEDGER_GROUP
 from skyledger.protocol.control import FenceSite, RebuildSite
 from skyledger.protocol.ledger import ChangeSite, FormSite
+from skyledger.raft.driver import Driver
 from skyledger.system.errors import InputError, find_first_error
 from tests.simulation.cluster import CAMPAIGN
 from tests.simulation.hosts import Host
@@ -280,3 +281,16 @@ def test_site_exits_and_can_be_rebuilt_after_the_ledger_has_lost_its_formation(s
         assert any(record.owner == site for record in cluster.campaign.records.values())
 
     run_script()
+
+
+@simulate_cluster(worker_count=0)
+async def test_old_voters_exit_although_raft_messages_go_to_the_new_addresses(cluster):
+    await cluster.wait_for_repairs()
+    for host in (hosts := cluster.list_hosts(NORTHMOOR, Role.REGISTRY)):
+        host.lose_power()
+    await open_changer(cluster, NORTHMOOR).rebuild_site()
+    with record_exits(NORTHMOOR, errors := {}), mock.patch.object(Driver, "_receive_message"):
+        for host in hosts:
+            host.start()
+        await asyncio.sleep(40)
+    assert [("was replaced by incarnation 1" in error) for error in errors.values()] == [True] * len(hosts)

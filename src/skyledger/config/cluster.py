@@ -276,8 +276,9 @@ def _separate_ledger_only_site(cluster: ClusterConfig) -> ClusterConfig:
     if not (separated := {site: config for site, config in cluster.sites.items() if not config.stores}):
         return cluster
     for site, config in separated.items():
-        if len(separated) > 1 or len(cluster.voting_sites) == 1 or site not in cluster.voting_sites:
-            raise ValueError(f"sites.{site}.stores: only one of three ledger_sites may have none")
+        # A takeover or a drain would need its reports, and two storing sites do neither.
+        if len(separated) > 1 or not len(cluster.sites) == len(cluster.voting_sites) == LEDGER_SITE_COUNT:
+            raise ValueError(f"sites.{site}.stores: only one of exactly three voting sites may have none")
         if config != SiteConfig(config.registry, (), incarnation=config.incarnation):
             raise ValueError(f"sites.{site}: a site without stores only votes, so give it only a registry")
     sites = {site: config for site, config in cluster.sites.items() if config.stores}

@@ -78,6 +78,8 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
         voters = {name: each for name, each in sites.items() if each.is_voter}
         if len(voters) == 1:
             yield f"{site} is the ledger's only voting site"
+        elif len(voters) == 2:  # The third only votes, and sends no reports.
+            yield f"no result can be accepted without {site}, which is one of only two sites with stores"
         for source, target in itertools.permutations(list_available_sites(voters), 2):
             if reports[source].report.routes.get(target) != "direct":
                 yield f"{source} has no direct link to {target}, and the ledger needs two connected sites"

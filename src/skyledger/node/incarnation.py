@@ -16,6 +16,7 @@ from skyledger.system.errors import NodeRefusedError
 
 LEDGER_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 5.0
+LEADERLESS_POLL_INTERVAL_S = 30.0
 
 
 async def claim_formation(cluster: ClusterConfig, network: Network, stamp: Stamp) -> str | None:
@@ -72,10 +73,14 @@ async def watch_replica(network: Network, group: RaftGroup[Any], replica: Ledger
         await group.wait_until_applied(group.applied_index + 1)
 
 
-async def watch_remote_ledger(cluster: ClusterConfig, network: Network) -> None:
-    """Like `watch_replica`, for a site that does not vote."""
+async def watch_remote_ledger(cluster: ClusterConfig, network: Network, group: RaftGroup[Any] | None) -> None:
+    """Like `watch_replica`, for a node without a replica, or one whose name has moved to another address."""
     ledger = LeaderClient(network, cluster.list_ledger_nodes(network.identity.site))
     while True:
+        while group:
+            await asyncio.sleep(LEADERLESS_POLL_INTERVAL_S)
+            if group.leader is None:
+                break
         with contextlib.suppress(RpcError):
             _check_incarnation(network, await ledger.call(READ_SITE_MODES, None, timeout_s=LEDGER_TIMEOUT_S))
         await asyncio.sleep(POLL_INTERVAL_S)

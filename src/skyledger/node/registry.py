@@ -171,11 +171,10 @@ class RegistryNode:
             if self.ledger_group:
                 await self._rejoin_monitor.store_marker()
             tasks.create_task(self._rejoin_monitor.run())
+        tasks.create_task(watch_remote_ledger(self._cluster, self._network, self.ledger_group))
         if self.ledger_group:
             tasks.create_task(watch_replica(self._network, self.ledger_group, self.ledger))
             await self.ledger_group.run()
-        else:
-            await watch_remote_ledger(self._cluster, self._network)
 
     def _get_disk_failure(self) -> str | None:
         """An idle group does not notice a full disk, so each group's pause counts for both."""

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from skyledger.protocol.operator import SiteStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.records import REQUIRED_SITE_COUNT
 from skyledger.protocol.sites import Activity, RunningLease
 
 OUTAGE_TIMEOUT_S = 10.0  # A failover or a restart is shorter.
@@ -105,6 +106,8 @@ class StallDetector:
             ):
                 cause = f"{name} has been silent for {site.age_s:.0f} s, and owns unaccepted jobs"
                 remedy = f"restore it, run `skyledger site fence {name}`, or wait for policy.fence_after_s"
+                if len(status.get_members()) <= REQUIRED_SITE_COUNT:  # No other site could take over.
+                    remedy = f"restore {name}, or rebuild it"
                 yield _Condition(
                     ("silence", name), timeout_s, Problem(ProblemKind.SILENT_SITE, cause, remedy)
                 )
