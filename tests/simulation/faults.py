@@ -150,13 +150,24 @@ class FaultInjector:
             ):
                 tasks.create_task(self.inject_fault(fault, window_s))
 
-    async def inject_fault(self, fault: Fault, window_s: float) -> None:
+    async def inject_fault(self, fault: Fault, window_s: float, host: Host | None = None) -> None:
         await asyncio.sleep(self._random.uniform(0, window_s))
-        host = await self._choose_target()
+        while host is None:
+            target = await self._choose_target()
+            host = target if target.site in self._cluster.settings.sites else None
         duration_s = self._random.choice(DURATIONS_S) * self._random.uniform(0.7, 1.3) * self._duration_scale
         logger.info("fault %s on %s for %.2f s", fault.__name__, host.name, duration_s)
         await fault(host, duration_s)
         logger.info("fault %s on %s ended", fault.__name__, host.name)
+
+    async def inject_voter_fault(self, site: str, window_s: float) -> None:
+        """`site` only votes, so no other fault targets it."""
+        faults = (
+            *(self.kill_node, self.kill_site, self.cut_site_power, self.pause_node, self.isolate_node),
+            *(self.wipe_disk, self.roll_back_disk, self.corrupt_disk, self.fill_site_disks, self.hang_disk),
+        )
+        host = self._random.choice(self._cluster.list_hosts(site))
+        await self.inject_fault(self._random.choice(faults), window_s, host)
 
     async def crash_minority(self, site: str, window_s: float) -> None:
         await asyncio.sleep(self._random.uniform(0, window_s))

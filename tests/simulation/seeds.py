@@ -60,7 +60,7 @@ class Profile(enum.Enum):
     PERMANENT = enum.auto()  # A minority of each site, and one site or link, never return.
     MINORITY = enum.auto()  # Only minority crashes, which must not revoke anything.
     LIFE_CYCLE = enum.auto()  # During faults that end, a site is lost and replaced, and another is added.
-    ONE_VOTER = enum.auto()  # Faults that end, in a cluster of one or two sites.
+    ONE_VOTER = enum.auto()  # Faults that end, in a cluster of one or two sites that store files.
     OVERLOAD = enum.auto()  # A fleet overloads one site, which must recover. Nothing is published.
 
 
@@ -151,6 +151,7 @@ def _draw_graph_settings(settings: Settings) -> Settings:
     shares = (*settings.shares, *(share * max(settings.shares) for share in further_shares))
     if get_profile(settings.seed) is Profile.ONE_VOTER:
         shares = shares[: random.choice((1, 2))]
+    has_third_voter = len(shares) == 2 and settings.seed >= FIRST_CONCURRENT_SEED and settings.seed % 3 != 0
     return replace(
         settings,
         max_joined_bytes=Random(f"joined-{settings.seed}").choice((0, 100, 1 << 16)),
@@ -158,6 +159,7 @@ def _draw_graph_settings(settings: Settings) -> Settings:
         min_confirmed_blocks=Random(f"confirmed-{settings.seed}").choice((1, settings.min_confirmed_blocks)),
         stage_graph=graph,
         shares=shares,
+        ledger_only_site="arbiter" if has_third_voter else None,
         storage_sites=tuple(site for site in settings.storage_sites if site in SITES[: len(shares)]),
         registry_count=3,
         store_count=min(settings.store_count, 3),
@@ -269,9 +271,11 @@ async def _run_life_cycle(cluster: SimulatedCluster, injector: FaultInjector, ra
 async def _run_one_voter_faults(cluster: SimulatedCluster, injector: FaultInjector, random: Random) -> None:
     if len(cluster.settings.sites) == 1:
         injector.omit_links()
+    voter = cluster.settings.ledger_only_site
     await asyncio.gather(
         cluster.submit_campaign(site=random.choice(cluster.settings.sites)),
         injector.inject_faults(random.randint(3, 14), CAMPAIGN_WINDOW_S),
+        *(injector.inject_voter_fault(voter, CAMPAIGN_WINDOW_S) for _ in range(3 if voter else 0)),
     )
 
 

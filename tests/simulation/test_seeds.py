@@ -11,7 +11,8 @@ import pytest
 from tests.simulation.run import measure_seed
 from tests.simulation.seeds import draw_settings, run_seed
 
-SLOW_SEEDS = (*range(4, 11), 13, 14, 16, 1_000_016, 1_000_021)  # The last two have other sites and stages.
+# The last three have other sites and stages, and the last one concurrent campaigns.
+SLOW_SEEDS = (*range(4, 11), 13, 14, 16, 1_000_016, 1_000_021, 5_000_033)
 REPLAYED_SEEDS = range(3, 32, 28)
 
 
