@@ -19,6 +19,7 @@ from skyledger.protocol.storage import Availability
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.store.client import StoreClient
 from skyledger.store.site_inventory import SiteInventory
+from skyledger.system.buffers import SplitBuffer
 from skyledger.system.errors import NodeRefusedError, unwrap_exception_groups
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster, run_cluster
 from tests.simulation.disk import SimulatedDisk
@@ -141,6 +142,19 @@ async def test_corrupt_and_purged_files_of_a_release_are_restored(cluster: Simul
         await asyncio.sleep(10)  # Until audits have ended, and a sweep has counted the files.
         damage_pack()
         await cluster.wait_until(lambda: disk.has_intact_copy(pack), "the pack is restored")
+
+
+@pytest.mark.slow
+@simulate_cluster(**AT_LYRA)
+async def test_split_pack_is_stored_like_a_joined_one(cluster: SimulatedCluster) -> None:
+    await cluster.submit_campaign()
+    await asyncio.sleep(5)
+    pack, contents = make_file(200_000, epoch=cluster.campaign.records[1].epoch)
+    client = StoreClient(cluster.connect_client(LYRA, Role.WORKER), cluster.config)
+    await client.put_files(
+        [(pack, SplitBuffer([contents[:70_001], contents[70_001:70_005], contents[70_005:]]))]
+    )
+    assert await client.read_file(pack) == contents
 
 
 @pytest.mark.slow

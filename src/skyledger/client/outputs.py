@@ -22,9 +22,11 @@ from skyledger.protocol.trace import (
     RowsState,
 )
 from skyledger.store.concurrency import split_batches
+from skyledger.system.concurrency import process_items
 from skyledger.system.errors import InputError, SkyledgerError
 
 READ_BYTES = 64 << 20
+MAX_CONCURRENT_QUERIES = 8  # A survey job's inputs span hundreds of blocks, most of them at other sites.
 
 
 class JobOutput(NamedTuple):
@@ -71,13 +73,17 @@ async def read_job_records(client: OperatorClient, campaign: str, jobs: list[Job
             raise SkyledgerError("an input of the job is not done; `skyledger jobs why` names it")
         return [record for rows in replies for record in rows.records]
 
+    async def read_batch(batch: list[JobRef]) -> None:
+        block = batch[0].block
+        found = await query_rows([RowSelection(block, [item.job for item in batch])])
+        if remaining := batch[len(found) :]:
+            found += await query_rows([RowSelection(block, [item.job]) for item in remaining])
+        records.update(zip(batch, found, strict=True))
+
     records: dict[JobRef, JobRecord] = {}
-    for block, group in itertools.groupby(sorted(jobs), lambda item: item.block):
-        for batch in split_batches(list(group), MAX_QUERY_RECORDS):
-            found = await query_rows([RowSelection(block, [item.job for item in batch])])
-            if remaining := batch[len(found) :]:
-                found += await query_rows([RowSelection(block, [item.job]) for item in remaining])
-            records.update(zip(batch, found, strict=True))
+    groups = (list(group) for _, group in itertools.groupby(sorted(jobs), lambda item: item.block))
+    batches = (batch for group in groups for batch in split_batches(group, MAX_QUERY_RECORDS))
+    await process_items(read_batch, batches, MAX_CONCURRENT_QUERIES)
     return [records[job] for job in jobs]
 
 

@@ -29,12 +29,13 @@ from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stages import Stage
-from skyledger.system.disk import Buffer
+from skyledger.system.buffers import Contents, SplitBuffer
 from skyledger.system.text import truncate_text
 
 # Joined outputs cross links with their INPUT pack, so they must cost less than the file that they save.
 MAX_JOINED_BYTES = 64 << 10
 MAX_JOINED_JOBS = 16
+MIN_SPLIT_PACK_BYTES = 4 << 20
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,7 +86,7 @@ def build_completion(
     stage: Stage,
     ring_position: int | None = None,
     environment_digest: str = "",
-) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
+) -> tuple[Completion, list[tuple[FileRef, Contents]]]:
     """Return the completion and the packs to store before reporting it. Empty packs are omitted."""
     kinds = get_output_kinds(pipeline, stage)
     jobs = np.asarray(outcomes.jobs, np.uint32)
@@ -119,10 +120,10 @@ def build_completion(
     if is_small and len(jobs) <= MAX_JOINED_JOBS and FileKind.INPUT in segments:
         segments[FileKind.INPUT] += segments.pop(FileKind.INTERMEDIATE, ())
 
-    packs: list[tuple[FileRef, Buffer]] = []
+    packs: list[tuple[FileRef, Contents]] = []
     for kind, pack_segments in segments.items():
-        contents = pack_segments[0].cast("B") if len(pack_segments) == 1 else b"".join(pack_segments)
-        digest = value_digests.get((kind, len(contents))) or hashlib.sha256(contents).digest()
+        contents = _join_segments(pack_segments)
+        digest = value_digests.get((kind, len(contents))) or _hash_segments(pack_segments)
         packs.append((FileRef(campaign, block, epoch, kind, digest, len(contents), ring_position), contents))
     exclusions = {
         int(job): truncate_text(reason, MAX_REASON_LENGTH) for job, reason in outcomes.exclusions.items()
@@ -163,6 +164,19 @@ def build_completion(
         excluded_jobs=tuple(exclusions),
     )
     return completion, packs
+
+
+def _join_segments(segments: list[memoryview]) -> Contents:
+    if len(segments) == 1:
+        return segments[0].cast("B")
+    return SplitBuffer(segments) if sum(map(len, segments)) >= MIN_SPLIT_PACK_BYTES else b"".join(segments)
+
+
+def _hash_segments(segments: list[memoryview]) -> bytes:
+    digest = hashlib.sha256()
+    for segment in segments:
+        digest.update(segment)
+    return digest.digest()
 
 
 def encode_completion_jobs(jobs: NDArray[np.uint32]) -> bytes:

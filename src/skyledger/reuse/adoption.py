@@ -26,9 +26,9 @@ from skyledger.protocol.reuse import AdoptionReply, AdoptionRequest
 from skyledger.protocol.work import Completion, ReusedRows
 from skyledger.reuse import values
 from skyledger.store.client import StoreClient
-from skyledger.system.disk import Buffer
+from skyledger.system.buffers import Contents
 
-Packs = list[tuple[FileRef, Buffer]]
+Packs = list[tuple[FileRef, Contents]]
 
 
 async def adopt_block(stores: StoreClient, request: AdoptionRequest) -> AdoptionReply:

@@ -45,6 +45,7 @@ from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_
 from skyledger.store.reader import RangeReader
 from skyledger.store.routes import is_route_refusal
 from skyledger.store.writer import Upload, write_copies
+from skyledger.system.buffers import Contents, SplitBuffer, view_contents
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.deadlines import start_child_task
@@ -129,14 +130,14 @@ class StoreClient:
         await maintain_connections(self._peers)
 
     async def put_files(
-        self, files: Sequence[tuple[FileRef, Buffer]], min_copy_count: int | None = None
+        self, files: Sequence[tuple[FileRef, Contents]], min_copy_count: int | None = None
     ) -> None:
         """Return once every file is durable at this site: on its storage, or on `pack_copies` stores (R16).
 
         Raises UNAVAILABLE if fewer stores took a file than that, or than `min_copy_count`, or else REVOKED
         if one is refused under R8. The other files are stored in both cases.
         """
-        views = [(file, memoryview(contents).cast("B")) for file, contents in files]
+        views = [(file, view_contents(contents)) for file, contents in files]
         for file, view in views:
             if len(view) != file.size:
                 raise RpcError(ErrorCode.INVALID, f"{file} has size {file.size}, but {len(view)} bytes")
@@ -337,7 +338,7 @@ class StoreClient:
         raise error
 
 
-async def _slice_view(view: memoryview, offset: int, size: int) -> Buffer:
+async def _slice_view(view: memoryview | SplitBuffer, offset: int, size: int) -> Buffer:
     return view[offset : offset + size]
 
 

@@ -11,6 +11,7 @@ from xxhash import xxh3_64_digest
 from skyledger.blobs.interface import Blob
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.store import CHUNK_BYTES
+from skyledger.system.buffers import Contents, view_contents
 from skyledger.system.disk import Buffer, Disk, File, read_range
 from skyledger.system.errors import SkyledgerError
 
@@ -38,14 +39,14 @@ def encode_header(version: int) -> bytes:
     return _HEADER.pack(MAGIC, version, zlib.crc32(MAGIC, version))
 
 
-def encode_prefix(file: FileRef, data: Buffer) -> bytes:
+def encode_prefix(file: FileRef, data: Contents) -> bytes:
     """Return the header, and the checksums of `data`, which starts at offset 0 of `file`."""
     return encode_header(VERSION) + _compute_checksums(file, 0, data)
 
 
-def _compute_checksums(file: FileRef, first_chunk: int, data: Buffer) -> bytes:
+def _compute_checksums(file: FileRef, first_chunk: int, data: Contents) -> bytes:
     # Seeding by digest and chunk index also detects intact bytes at the wrong position.
-    view, first_seed = memoryview(data), int.from_bytes(file.digest[:7], "little") + first_chunk
+    view, first_seed = view_contents(data), int.from_bytes(file.digest[:7], "little") + first_chunk
     starts = enumerate(range(0, len(view), CHUNK_BYTES), first_seed)
     return b"".join([xxh3_64_digest(view[start : start + CHUNK_BYTES], seed) for seed, start in starts])
 

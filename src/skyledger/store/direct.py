@@ -26,6 +26,7 @@ from skyledger.store.container import encode_prefix
 from skyledger.store.layout import validate_file
 from skyledger.store.placement import PlacementKey
 from skyledger.store.site_storage import THREAD_COUNT, SiteStorage, report_throttling
+from skyledger.system.buffers import Contents, SplitBuffer
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import process_items
 from skyledger.system.disk import Buffer
@@ -41,7 +42,7 @@ THROTTLED_READ_TIMEOUT_S = 30.0
 MAX_WRITE_FILES = 64
 MAX_PENDING_WRITES = 256
 
-_Files = Sequence[tuple[FileRef, Buffer]]
+_Files = Sequence[tuple[FileRef, Contents]]
 
 
 class StoreCaller(Protocol):
@@ -191,4 +192,5 @@ def _write_files(storage: SiteStorage, files: _Files) -> None:
     """The digests are not checked, because this process has just computed them from the same buffers."""
     for file, contents in files:
         prefix = encode_prefix(file, contents)
-        storage.put_container(file, [prefix, contents], len(prefix) + file.size)
+        parts = contents.parts if isinstance(contents, SplitBuffer) else [contents]
+        storage.put_container(file, [prefix, *parts], len(prefix) + file.size)

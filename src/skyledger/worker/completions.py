@@ -19,7 +19,7 @@ from skyledger.protocol.records import CatalogSchema
 from skyledger.protocol.software import SYNTHETIC_DIGEST, RecordDetail, SoftwareUse
 from skyledger.protocol.work import Completion, Failure, LeasedExclusion
 from skyledger.software.records import Record
-from skyledger.system.disk import Buffer
+from skyledger.system.buffers import Contents
 from skyledger.worker.leases import LeaseState, encode_jobs
 from skyledger.worker.record_uploads import describe_record_file
 from skyledger.worker.results import ByteColumn, LeafSummary, Results
@@ -105,7 +105,7 @@ class CompletionBuffer:
         ring_position: int | None,
         *,
         is_schema_final: bool = False,
-    ) -> tuple[Completion, list[tuple[FileRef, Buffer]]]:
+    ) -> tuple[Completion, list[tuple[FileRef, Contents]]]:
         lease = next(iter(self._parts))
         completion, packs = build_completion(
             self._merge_outcomes(),

@@ -18,6 +18,7 @@ from skyledger.system.procfs import maximize_oom_score
 from skyledger.system.streams import buffer_standard_output
 from skyledger.tables.reader import is_larger_when_decoded
 from skyledger.tables.strict_warnings import monitor_filters
+from skyledger.worker.buffer_pool import MIN_POOLED_BYTES, OUTPUT_BUFFERS
 from skyledger.worker.failures import OutputError
 
 MAX_IN_PROCESS_TABLE_BYTES = 16 << 20  # Parsing takes up to ten times a table's decoded size.
@@ -30,7 +31,7 @@ def read_output_file(
     name: str,
     path: Path,
     check_table_size: Callable[[int], None] | None = None,
-) -> bytes | pa.Table:
+) -> bytes | memoryview | pa.Table:
     """Raises `OutputError`. With `check_table_size`, a large table is parsed by a child and checked first."""
     try:
         if not path.is_file():
@@ -45,9 +46,16 @@ def read_output_file(
             if check_table_size and is_larger_when_decoded(path, MAX_IN_PROCESS_TABLE_BYTES):
                 return _read_in_subprocess(path, types, check_table_size)
             return _read_table(path, types)
-        return path.read_bytes()
+        return _read_pooled(path, size) if config.command and size >= MIN_POOLED_BYTES else path.read_bytes()
     except (OSError, ValueError) as error:
         raise OutputError(f"output {name!r}: {error}") from error
+
+
+def _read_pooled(path: Path, size: int) -> memoryview:
+    with path.open("rb") as file:
+        if file.readinto(buffer := OUTPUT_BUFFERS.allocate_buffer(size)) != size or file.read(1):
+            raise ValueError(f"the size of {path.name!r} changed after the command had exited")
+    return buffer
 
 
 def _read_table(path: Path, types: dict[str, pa.DataType]) -> pa.Table:

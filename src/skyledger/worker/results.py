@@ -147,6 +147,8 @@ class ResultConverter:
             _validate_column(name, columns[name], row_count)
             if name in self.config.tables or (is_patch and name == CATALOG_OUTPUT):
                 tables[name] = _convert_to_list(columns[name])
+            elif self.config.command and isinstance(view := columns[name][0], memoryview):
+                results.outputs[name] = ByteColumn(view, _SIZE.pack(len(view)))  # No job can change it.
             else:
                 results.outputs[name] = _convert_column(results, name, columns[name])
         if tables:

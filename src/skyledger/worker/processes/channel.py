@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyledger.system.disk import Buffer
+from skyledger.worker.buffer_pool import OUTPUT_BUFFERS
 
 MIN_BUFFER_BYTES = 64 << 10
 SOCKET_BUFFER_BYTES = 2 << 20  # The sender of a message that fits does not wait for the receiver.
@@ -56,10 +57,6 @@ def _decode_message(contents: memoryview, part_count: int) -> Any:
     return pickle.loads(body, buffers=buffers)
 
 
-def _allocate_buffer(byte_count: int) -> memoryview:
-    return np.empty(byte_count, np.uint8).data
-
-
 class BlockingChannel:
     """The child's end. Sending blocks while the worker's outbox is full, so outputs wait in the child."""
 
@@ -92,7 +89,7 @@ class BlockingChannel:
         return self.read_message()
 
     def _read_bytes(self, byte_count: int) -> memoryview:
-        remaining = contents = _allocate_buffer(byte_count)
+        remaining = contents = np.empty(byte_count, np.uint8).data
         while remaining:
             remaining = _skip_received(remaining, self._socket.recv_into(remaining))
         return contents
@@ -127,7 +124,7 @@ class AsyncChannel:
         if not self._received:  # Each read takes an iteration of the event loop, so small messages share one.
             self._received = memoryview(await self._loop.sock_recv(self._socket, MIN_BUFFER_BYTES))
         prefix, self._received = self._received[:byte_count], self._received[byte_count:]
-        contents = _allocate_buffer(byte_count)
+        contents = OUTPUT_BUFFERS.allocate_buffer(byte_count)
         contents[: len(prefix)] = prefix
         remaining = contents[len(prefix) :]
         while remaining:

@@ -149,7 +149,7 @@ async def _build_arguments(builder: ArgumentBuilder) -> list[str]:
 
 
 def _read_results(config: StageSpec, batch: Batch, directory: Path, log: str, byte_count: int) -> Results:
-    def read_output(name: str) -> bytes | pa.Table:
+    def read_output(name: str) -> bytes | memoryview | pa.Table:
         if name == LOG_OUTPUT:
             return log.encode()
         path = directory / config.get_file_name(name)
