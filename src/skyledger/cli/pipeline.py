@@ -55,7 +55,8 @@ def update_pipeline(
             if stored.version == spec.version:
                 if not is_same_pipeline(spec, campaign_path.parent, stored, record_key):
                     raise InputError(
-                        f"pipeline.version = {spec.version!r} already names other code or settings"
+                        f"pipeline.version = {spec.version!r} already names other code or settings; "
+                        "give the change a new version"
                     )
                 update = stored
         check_update_reuse(
