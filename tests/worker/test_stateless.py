@@ -1,10 +1,12 @@
-"""R19: without `shares_module_state`, only the calls of a stateless async function share a process."""
+"""R19: without `shares_module_state`, only the calls of a stateless function share a process."""
 
 import pytest
+import uvloop
 
 from skyledger.worker.processes.stateless import is_stateless
-from tests.worker.site import PIPELINE_MODULE
-from tests.worker.test_isolation import assert_jobs_succeed
+from tests.worker.site import IMAGE_BLOCK, PIPELINE_MODULE, list_detectors
+from tests.worker.test_isolation import assert_jobs_succeed, run_jobs
+from tests.worker.test_observation import list_records
 
 IMPORTS = "import asyncio, functools, hashlib, os, random, numpy as np, pyarrow as pa, skyledger"
 
@@ -74,3 +76,40 @@ def test_function_that_can_reach_state_is_not_stateless(header, body):
 def test_stateless_calls_share_a_child_unless_the_import_sets_a_seed(install_function, header, is_shared):
     body = f"assert (os.getpid() == os.getpgrp()) == {is_shared}"  # An isolated call is a fork.
     assert_jobs_succeed(install_function(body, "async def", header, imports="import os"), 4)
+
+
+@pytest.mark.slow
+def test_fork_is_kept_only_while_stateless_jobs_read_the_same(install_function, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("data")
+    (directory / "flat").write_text("1")
+    body = f"""
+        import json.tool
+        with open("{directory}/pids", "a") as file:
+            print(os.getpid(), file=file)
+        if job.detector == 7:
+            open("{directory}/flat").read()"""
+    site = install_function(body, imports="import os", unchecked_inputs=(f"{directory}/pids",))
+    jobs = [list_detectors(site).index(detector) for detector in range(10)]
+
+    async def run_leases():
+        async with site.start_worker(1):
+            for job in jobs:
+                site.grant_lease(IMAGE_BLOCK, [job])
+                await site.wait_until_idle()
+
+    uvloop.run(run_leases())
+    pids = (directory / "pids").read_text().split()
+    assert [pids.index(pid) for pid in pids] == [0, 1, 2, 3, 4, 4, 4, 4, 8, 9]
+    names = [record.list_files() for record in list_records(site)]
+    assert [f"{directory}/flat" in items for items in names] == [index == 7 for index in range(10)]
+    assert all(any(name.endswith("/json/tool.py") for name in items) for items in names)
+
+
+@pytest.mark.slow
+def test_crash_of_a_kept_fork_fails_only_its_job(install_function):
+    site = install_function("if job.detector == 94: os.abort()", imports="import os")
+    job_count = list_detectors(site).index(94) + 3
+    assert job_count > 10
+    run_jobs(site, job_count, slot_count=1)
+    assert len(site.list_done_jobs()) == job_count - 1
+    assert "killed by signal 6" in site.get_failure_messages()[job_count - 3]

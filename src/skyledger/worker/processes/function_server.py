@@ -65,6 +65,7 @@ class Inspection(NamedTuple):
 class Request(NamedTuple):
     call_id: int
     batch: Batch | None  # None cancels the call of an async function.
+    keeps_fork: bool = False  # Whether the fork of this call also runs all later ones.
 
 
 class ReplyBatch(NamedTuple):
@@ -182,11 +183,11 @@ class _Server(JobHooks):
             self._serve_requests(self._channel.read_message())
 
     def _serve_requests(self, requests: list[Request]) -> None:
-        for call_id, batch in requests:
+        for call_id, batch, keeps_fork in requests:
             if batch is None:  # The worker is about to end this process.
                 continue
             if self._forker:
-                self._forker.run_job(partial(self._run_forked_call, call_id, batch))
+                self._forker.run_job(partial(self._run_forked_call, call_id, batch, keeps_fork))
             else:
                 self._run_blocking_call(call_id, batch)
 
@@ -194,7 +195,7 @@ class _Server(JobHooks):
         with contextlib.suppress(StopIteration):  # The function may start its own event loop.
             self._run_call(call_id, batch).send(None)
 
-    def _run_forked_call(self, call_id: int, batch: Batch) -> None:
+    def _run_forked_call(self, call_id: int, batch: Batch, keeps_fork: bool) -> None:
         async def run_async_call(forker: JobForker) -> None:
             self._tasks[call_id] = task = asyncio.create_task(self._run_call(call_id, batch))
             await task
@@ -207,6 +208,10 @@ class _Server(JobHooks):
         if self._stage.style is not CallStyle.SYNC:
             asyncio.run(run_async_call(forker))
         self._run_blocking_call(call_id, batch)
+        if keeps_fork:
+            self._forker = None
+            with contextlib.suppress(EOFError, ConnectionError):
+                self.run()
         forker.exit_job()
 
     async def _serve_concurrent_calls(self) -> None:
@@ -220,7 +225,7 @@ class _Server(JobHooks):
 
     def _apply_requests(self, requests: list[Request], tasks: asyncio.TaskGroup) -> None:
         self._batcher.record_request()
-        for call_id, batch in requests:
+        for call_id, batch, _ in requests:
             if batch is not None:
                 self._tasks[call_id] = tasks.create_task(self._run_call(call_id, batch))
             elif task := self._tasks.pop(call_id, None):

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.pipeline.jobs import Batch
-from skyledger.pipeline.loader import FunctionStage, Pipeline
+from skyledger.pipeline.loader import CallStyle, FunctionStage, Pipeline
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.resources import Resources
 from skyledger.software.observations import Observation, merge_observations
@@ -28,6 +28,7 @@ from skyledger.worker.observers import (
 )
 from skyledger.worker.processes.channel import AsyncChannel
 from skyledger.worker.processes.child import ChildProcess, ForkServer, FunctionProgram
+from skyledger.worker.processes.fork_reuse import ForkReuse
 from skyledger.worker.processes.function_server import ReplyBatch, Request, Setup
 from skyledger.worker.processes.launches import Report
 from skyledger.worker.processes.output_memory import check_output_size
@@ -108,6 +109,8 @@ class FunctionProcess:
             or stage.can_run_in_worker
             or stage.config.is_builtin
         )
+        can_keep_fork = self._isolates_calls and stage.is_stateless and stage.style is CallStyle.SYNC
+        self._fork_reuse = ForkReuse() if can_keep_fork else None
         self._signal_names: list[str] = []  # Those from outside since the last reply.
         self._has_exceeded_file_limit = False
         self._config = key.pipeline.stages[key.stage_name].config
@@ -137,13 +140,14 @@ class FunctionProcess:
         call_id, unfinished = next(self._call_ids), asyncio.Future[list[IntArray]]()
         self._calls[call_id] = _PendingCall(check_reply, on_results, unfinished)
         self.job_count += len(batch)
+        common_observation = self._fork_reuse.common_observation if self._fork_reuse else None
         if self._isolates_calls and self.layers:
-            self.layers = (*self.layers[:-1], _NO_FACTS)
+            self.layers = (*self.layers[:-1], common_observation or _NO_FACTS)
         if self._tracing_context and self._config.external_inputs:
             if self._isolates_calls or not self._shared_inputs:
                 self._shared_inputs = SharedInputMonitor(self._tracing_context)
             self._shared_inputs.add_batch(batch)
-        self._requests.put_nowait(Request(call_id, batch))
+        self._requests.put_nowait(Request(call_id, batch, keeps_fork=common_observation is not None))
         try:
             return await unfinished
         finally:
@@ -247,7 +251,7 @@ class FunctionProcess:
             del requests  # A request keeps the file of its inputs open.
 
     def _list_input_paths(self, requests: list[Request]) -> list[str]:
-        return [path for _, batch in requests if batch for path in list_input_paths(self._config, batch)]
+        return [path for _, batch, _ in requests if batch for path in list_input_paths(self._config, batch)]
 
     async def _receive_replies(self, child: ChildProcess, channel: AsyncChannel, timeout: JobTimeout) -> None:
         byte_count = await channel.wait_for_message()
@@ -302,6 +306,10 @@ class FunctionProcess:
             self.is_reusable = batch.is_reusable and not self._detect_leak(
                 reply.call_id, batch.resident_bytes
             )
+            if self._fork_reuse:
+                duration_s = reply.results.duration_s * len(reply.results.indexes) if reply.results else 0.0
+                observation = self.layers[-1] if self.layers else _NO_FACTS
+                self.is_reusable &= self._fork_reuse.record_call(observation, duration_s)
             if not self._calls:
                 self._on_idle(self)
         if reply.results is not None:
@@ -321,7 +329,7 @@ class FunctionProcess:
             )
 
     def _detect_leak(self, call_id: int, resident_bytes: int) -> bool:
-        if call_id <= 1:
+        if call_id <= 1 or not self._baseline_bytes:  # A new fork reports 0.
             self._baseline_bytes = resident_bytes
         allowed_bytes = self._baseline_bytes + MAX_LEAKED_BYTES
         if limit_bytes := self.key.resources.memory_mib << 20:

@@ -1,6 +1,6 @@
-"""Decides whether an async function can reach any state that would outlast its call (R19).
+"""Decides whether a function can reach any state that would outlast its call (R19).
 
-If it cannot, concurrent calls may share a process without `shares_module_state`. The test admits only what
+If it cannot, its calls may share a process without `shares_module_state`. The test admits only what
 it knows, so a wrong "no" costs a process for each call. Like all isolation here, it is against accidents.
 """
 
