@@ -114,7 +114,7 @@ class Settings:
     shares: tuple[float, ...] = (40, 35, 25)  # One for each site.
     share: float = 1.0  # The campaign's weight among the open ones.
     site_sets: tuple[tuple[str, ...], ...] = ()  # Image blocks take turns at being readable only there.
-    ledger_only_site: str | None = None  # The third voter, beside the first two sites.
+    ledger_only_site: str | None = None  # The third voter beside two sites.
     storage_sites: tuple[str, ...] = ()  # Those with a shared filesystem.
     pipeline: dict[str, Any] = field(default_factory=dict)  # Arguments of `PipelineBehavior`.
     max_logged_row_bytes: int = MAX_LOGGED_ROW_BYTES  # Workers write larger rows to the spools.
@@ -145,9 +145,7 @@ class Settings:
         if (site := self.ledger_only_site) is None:
             return config
         voter = SiteConfig(tuple(f"registry{index}.{site}.invalid:1" for index in range(3)), ())
-        return ClusterConfig(
-            config.sites, ledger_sites=(*self.sites[:2], site), ledger_only_sites={site: voter}
-        )
+        return ClusterConfig(config.sites, ledger_sites=(*self.sites, site), ledger_only_sites={site: voter})
 
     def _build_storing_sites(self) -> ClusterConfig:
         return ClusterConfig(

@@ -103,7 +103,7 @@ class GraphChecker:
         reasons = {key: job.row["exclusion_reason"] for key, job in gathering_jobs.items()}
         excluded_keys = {key for key, reason in reasons.items() if reason and "input" not in reason}
         optional_keys = {
-            _project_overlap(overlap, DETECTOR)
+            _project_overlap(overlap, stage.dimension)
             for overlap in self._overlaps
             if _project_overlap(overlap, PATCH) in excluded_keys
         }
