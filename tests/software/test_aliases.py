@@ -29,6 +29,8 @@ def record_job(site, source, value, job_number=1):
         ("cat ${SELECTION#*:}/fit.sh", "/missing:ROOT/v{}"),
         ("[ -e $SELECTION/override ]", "ROOT/v{}"),
         ("echo $SELECTION/*", "ROOT/v{}"),
+        ("cat ${SELECTION#*=}", "--config=ROOT/v{}/fit.sh"),
+        ("cat $(dirname $SELECTION)/fit.sh", "ROOT/v{}/bin"),
     ],
 )
 def test_variable_that_selects_another_file_is_a_conflict(site, source, template):
@@ -39,6 +41,28 @@ def test_variable_that_selects_another_file_is_a_conflict(site, source, template
     assert name.startswith((f"{site.root}/v3", f"{site.root}/3")) and name.endswith(
         "(selected by a variable)"
     )
+
+
+def test_variable_that_overrides_a_default_on_some_workers_is_a_conflict(site):
+    site.write_files(COPIES)
+    source = "sh ${SELECTION:-$ROOT/v1}/fit.sh"
+    default = site.run_job(source).record
+    equal, other = (record_job(site, source, f"ROOT/v{number}") for number in (2, 3))
+    assert list_conflicts(default, equal) == []
+    assert list_conflicts(default, other) == [f"{site.root}/v3/fit.sh (selected by a variable)"]
+    assert list_conflicts(other, default) == [f"{site.root}/v1/fit.sh (selected by a variable)"]
+
+
+@pytest.mark.parametrize(
+    "values", [("pilot-a", "pilot-b"), ("ROOT/scratch-a", "ROOT/scratch-b"), ("", "pilot-b")]
+)
+def test_pilots_with_variables_of_their_own_may_read_different_files_of_one_name(site, values):
+    site.write_files(COPIES)
+    records = []
+    for number, value in zip((1, 3), values, strict=True):
+        source = "cat $ROOT/$1/gain"
+        records.append(record_job(site, source, value, number) if value else site.run_job(source).record)
+    assert list_conflicts(*records) == []
 
 
 def test_unchecked_variable_selects_no_file(site):

@@ -9,6 +9,7 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from skyledger.software.context import Context
@@ -19,6 +20,7 @@ Source = TypeVar("Source")
 
 COMPARED_ASPECTS = ("content", "type", "size", "names")
 _HASH_BYTES = 8
+_MAX_VARIABLE_SET_COUNT = 64  # Bounds a record's cost if each pilot has a variable with a name of its own.
 _MOVABLE_ROOTS = ("{prefix}", "{base_prefix}", "{home}")  # Their labels already are aliases.
 
 
@@ -30,22 +32,27 @@ def build_alias_facts(facts: Facts, context: Context) -> Facts:
         if ("variable", f"env.{variable}") not in context.declared_facts:
             continue
         value_hash = context.declared_facts["variable", f"env.{variable}"][: 2 * _HASH_BYTES]
-        for part in _split_value(value, context):
+        for part, suffix in _split_value(value, context):
             matches = [name for name in names if part in name] if part in text else []
             for name in matches + [part] * (("role", part) in facts):
-                for alias in _list_aliases(name, part, variable):
+                for alias in _list_aliases(name, part, variable + suffix):
                     alias_hash = hmac.digest(context.key, os.fsencode(alias), "sha256")[:_HASH_BYTES].hex()
                     entries[name].add(f"{alias_hash}:{value_hash}")
     return {("alias", name): " ".join(sorted(items)) for name, items in entries.items()}
 
 
-def _split_value(value: str, context: Context) -> set[str]:
-    """Return the entries of a search path, as they are written and as the kernel reports them."""
-    parts: set[str] = set()
-    for part in value.split(":"):
-        is_path = part.startswith("/")
-        parts.update((os.path.normpath(part), os.path.realpath(part)) if is_path else (part,))
-    return set(map(context.label_path, parts)).difference(_MOVABLE_ROOTS, ("", "/", "."))
+def _split_value(value: str, context: Context) -> set[tuple[str, str]]:
+    """Return the entries of a search path, and the paths in options, as written and as the kernel has them.
+
+    Each has a suffix for its aliases. A program in `PREFIX/bin` finds its data under the parent directory.
+    """
+    entries = value.split(":")
+    parts = {(entry, "") for entry in entries if not entry.startswith("/")}
+    for path in (item for item in (*entries, *re.split(r"[:=,\s]", value)) if item.startswith("/")):
+        for variant in (os.path.normpath(path), os.path.realpath(path)):
+            parts |= {(variant, ""), (os.path.dirname(variant), "/..")}
+    labelled = ((context.label_path(part), suffix) for part, suffix in parts)
+    return {item for item in labelled if item[0] not in (*_MOVABLE_ROOTS, "", "/", ".")}
 
 
 def _list_aliases(name: str, part: str, variable: str) -> set[str]:
@@ -62,6 +69,14 @@ def _list_aliases(name: str, part: str, variable: str) -> set[str]:
     return aliases and aliases | {placeholder.join(pieces)}
 
 
+@dataclass(slots=True)
+class _Reader(Generic[Source]):
+    source: Source
+    path: str
+    digests: set[str] = field(default_factory=set)
+    variables: set[str] = field(default_factory=set)  # Those whose values occur in the files' paths.
+
+
 class AliasComparison(Generic[Source]):
     """A search path can give one alias several states in one attempt, so sets of states are compared."""
 
@@ -70,10 +85,14 @@ class AliasComparison(Generic[Source]):
         # By aspect and alias, then by states: the source for each of up to two values of the variable.
         self._sources: dict[tuple[str, str], dict[frozenset[str], dict[str, Source]]] = defaultdict(dict)
         self._conflicting_keys: set[tuple[str, str]] = set()
+        # By base name, then by the names of a worker's variables: the first attempt that read such files.
+        self._readers: dict[str, dict[frozenset[str], _Reader[Source]]] = defaultdict(dict)
 
     def compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
         """Yield each path of `record` that conflicts, with the earlier source."""
-        for (aspect, alias_hash, value_hash), states_by_name in self._group_states(record).items():
+        variables = self._map_variables(record)
+        yield from self._compare_with_defaults(record, variables, source)
+        for (aspect, alias_hash, value_hash), states_by_name in self._group_states(record, variables).items():
             if (key := (aspect, alias_hash)) in self._conflicting_keys:
                 continue
             states = frozenset(states_by_name.values())
@@ -87,18 +106,47 @@ class AliasComparison(Generic[Source]):
             if len(sources := self._sources[key].setdefault(states, {})) < 2:
                 sources.setdefault(value_hash, source)
 
-    def _group_states(self, record: Record) -> dict[tuple[str, str, str], dict[str, str]]:
-        variables = {
+    def _compare_with_defaults(
+        self, record: Record, variables: dict[str, str], source: Source
+    ) -> Iterator[tuple[str, Source]]:
+        """A worker that lacks the variable has no alias, as in `${TOOLS:-/opt/tools}/fit.sh`."""
+        readers: dict[str, _Reader[Source]] = {}
+        for (aspect, name), digest in record.facts.items():
+            if (
+                aspect == "content"
+                and ("role", name) not in record.facts
+                and not self._unchecked.find_pattern(name)
+            ):
+                reader = readers.setdefault(name.rpartition("/")[2], _Reader(source, name))
+                reader.digests.add(digest)
+                hashes = (entry.partition(":")[2] for entry in record.facts.get(("alias", name), "").split())
+                reader.variables.update(variables[item] for item in hashes if item in variables)
+        names = frozenset(variables.values())
+        for base_name, reader in readers.items():
+            for other_names, other in self._readers[base_name].items():
+                is_selected = reader.variables - other_names or other.variables - names
+                if is_selected and reader.digests.isdisjoint(other.digests):
+                    yield f"{reader.path} (selected by a variable)", other.source
+            if len(self._readers[base_name]) < _MAX_VARIABLE_SET_COUNT:
+                self._readers[base_name].setdefault(names, reader)
+
+    def _map_variables(self, record: Record) -> dict[str, str]:
+        """Return the names of the checked variables, by the hashes of their values in `alias` facts."""
+        return {
             value[: 2 * _HASH_BYTES]: name
             for (aspect, name), value in record.facts.items()
-            if aspect == "variable"
+            if aspect == "variable" and not self._unchecked.find_pattern(name)
         }
+
+    def _group_states(
+        self, record: Record, variables: dict[str, str]
+    ) -> dict[tuple[str, str, str], dict[str, str]]:
         groups: dict[tuple[str, str, str], dict[str, str]] = defaultdict(dict)
         for (fact_aspect, name), entries in record.facts.items():
             if fact_aspect != "alias" or self._unchecked.find_pattern(name):
                 continue
             for alias_hash, _, value_hash in (entry.partition(":") for entry in entries.split()):
-                if not self._unchecked.find_pattern(variables.get(value_hash, "")):
+                if value_hash in variables:
                     for aspect in COMPARED_ASPECTS:
                         if (state := record.facts.get((aspect, name))) is not None:
                             groups[aspect, alias_hash, value_hash][name] = state
