@@ -62,6 +62,19 @@ def run_pool(kind: str, parameters: dict, job_count: int, slot_count: int, _dire
     return time.monotonic() - started_at
 
 
+def run_hyperqueue(_kind: str, parameters: dict, job_count: int, slot_count: int, directory: Path) -> float:
+    from hyperqueue import Job
+    from hyperqueue.cluster import LocalCluster, WorkerConfig
+
+    started_at, job = time.monotonic(), Job(default_workdir=directory)
+    for _ in range(job_count):
+        job.program([sys.executable, "-S", "-c", SCRIPT, str(parameters["cpu_s"]), parameters["log"]])
+    with LocalCluster(str(directory), WorkerConfig(cores=slot_count)) as cluster:
+        client = cluster.client()
+        client.wait_for_jobs([client.submit(job)])
+    return time.monotonic() - started_at
+
+
 def run_cluster(kind: str, parameters: dict, job_count: int, slot_count: int, directory: Path) -> float:
     patch = StageConfig(
         ("empty",), batch_function="benchmarks.pipelines:skip_patches", inputs=STAGES[kind].outputs
@@ -101,10 +114,15 @@ def main() -> None:
     parser.add_argument(
         "--kinds", nargs="+", choices=STAGES, default=list(STAGES), help="kinds of job to time"
     )
+    parser.add_argument(
+        "--hyperqueue", action="store_true", help="also time commands in HyperQueue (pip install hyperqueue)"
+    )
     options = parser.parse_args()
     for kind in options.kinds:
         sizes = options.job_seconds, options.slots * options.jobs_per_slot, options.slots
         contenders = {f"skyledger {kind}": run_cluster, f"pool {kind}": run_pool}
+        if options.hyperqueue and kind == "command":
+            contenders["HyperQueue command"] = run_hyperqueue
         compare_contenders(
             {name: partial(measure_rate, partial(run, kind), *sizes) for name, run in contenders.items()},
             options,
