@@ -69,3 +69,4 @@ They now share only with `shares_module_state` or `in_worker`. Otherwise each ca
 **That broke released pipelines.** A tester (a model) ran plain `async def` functions that only sleep and draw random bytes, on 225 to 1,000 slots. Four cores then had 314 traced processes, and `status` went unanswered for 200 s.
 Such a function has nothing to share, so it needs no key: `stateless.py` walks what it can reach, and admits only constants, plain functions and a short list of libraries, with no store to a global or attribute and no setter's name.
 Comparing snapshots instead would miss a global that a call sets, uses after an `await`, and resets. The list errs towards isolation: any other library may return a cached array.
+The first list had all of numpy, and a tester (a model) reached a C library's static state through `np.ctypeslib`. Submodules of numpy and pyarrow are now listed one by one.

@@ -38,7 +38,8 @@ class FunctionPool:
         if self._shares_processes and not group.can_share_process and stage_id not in self._announced_stages:
             self._announced_stages.add(stage_id)
             logger.warning(
-                "each concurrent call of an async function has its own process; if no job changes the "
+                "each concurrent call of an async function has its own process, because it can reach a "
+                "variable or library that may hold state; if no job changes the "
                 "result of another, %s.shares_module_state = true lets them share one",
                 group.pipeline.spec.format_stage_key(group.batch.stage_name),
             )
