@@ -93,6 +93,10 @@ def test_link_rates_average_bursts_and_separate_relayed_bytes(snapshots):
         assert second < 30 or (link.direct_bytes_per_s, link.relayed_bytes_per_s) == (10, 90)
 
 
+def test_impaired_links_are_listed_first(snapshots):
+    assert [link.route == "direct" for link in snapshots["stale"].view.links] == [False] * 4 + [True] * 2
+
+
 def test_only_a_published_release_meets_every_check(snapshots):
     checklists = {name: snapshot.view.checklist for name, snapshot in snapshots.items() if name != "idle"}
     assert [name for name, checks in checklists.items() if all(item.is_met for item in checks)] == [

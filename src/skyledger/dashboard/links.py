@@ -27,9 +27,10 @@ class LinkHistory:
         self._samples: dict[tuple[str, str], deque[tuple[float, Link]]] = {}
 
     def update_links(self, status: Status, now: float) -> list[Link]:
-        return [
-            self._update_link(status, *pair, now) for pair in itertools.permutations(status.get_members(), 2)
-        ]
+        """Put impaired and busy links first, because ten sites have more than a screen of them."""
+        pairs = itertools.permutations(status.get_members(), 2)
+        links = [self._update_link(status, *pair, now) for pair in pairs]
+        return sorted(links, key=lambda link: (link.route == "direct", not link.backlog_bytes))
 
     def _update_link(self, status: Status, source: str, target: str, now: float) -> Link:
         site = status.sites[target]
