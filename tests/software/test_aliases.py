@@ -134,3 +134,9 @@ def test_missing_module_does_not_conflict_with_a_submodule_of_its_name(site):
         "py:from importlib.util import find_spec; find_spec('fit' if sys.argv[1] == '1' else 'gains.fit')"
     )
     assert list_conflicts(*(record_job(site, source, f"pilot-{number}", number) for number in (1, 2))) == []
+
+
+def test_data_files_with_execute_permission_are_no_programs(site):
+    site.write_files({"1/flat": SHELL})
+    records = (record_job(site, "cat $ROOT/$1/flat", f"pilot-{number}", number) for number in (1, 2))
+    assert list_conflicts(*records) == []

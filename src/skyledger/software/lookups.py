@@ -59,7 +59,7 @@ class LookupComparison(Generic[Source]):
         for (aspect, path), value in record.facts.items():
             if aspect == "module":
                 name, outcome = f"module {qualify_module(path)}", value
-            elif aspect == "type" and value in (ABSENT, "executable"):
+            elif (aspect, value) == ("type", ABSENT) or (aspect == "role" and value.startswith("program ")):
                 name, outcome = f"program {path.rpartition('/')[2]}", "" if value == ABSENT else _FOUND
             else:
                 continue

@@ -1,11 +1,12 @@
 """Tells whether a file has changed, without reading it."""
 
+import contextlib
 import ctypes
 import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from skyledger.system.mounts import is_memory_device
+from skyledger.system.mounts import read_filesystem_type
 
 FileVersion = tuple[int, int, int, int]  # The size, inode, modification time and change time.
 
@@ -26,9 +27,14 @@ def track_mapped_writes(descriptor: int) -> bool:
     Only the first write to a clean page sets the times, so dirty pages are written back. A filesystem in
     memory never cleans a page. Its programs and libraries count as tracked, because installers replace them.
     """
-    if is_memory_device(os.fstat(descriptor).st_dev):
+    filesystem_type = read_filesystem_type(os.fstat(descriptor).st_dev)
+    if filesystem_type in ("tmpfs", "ramfs", "hugetlbfs"):
         return os.pread(descriptor, len(_ELF_MAGIC), 0) == _ELF_MAGIC
-    _sync_file_range(descriptor, 0, 0, _WRITE_AND_WAIT)
+    if filesystem_type in ("overlay", ""):  # Its pages belong to a layer's file.
+        with contextlib.suppress(OSError):
+            os.fdatasync(descriptor)
+    else:  # Unlike `fdatasync`, this costs nothing for a clean file.
+        _sync_file_range(descriptor, 0, 0, _WRITE_AND_WAIT)
     return True
 
 

@@ -52,11 +52,9 @@ def list_immutable_devices() -> set[int]:
 
 
 @functools.lru_cache(256)
-def is_memory_device(device: int) -> bool:
-    """Return whether the filesystem has no storage to write its pages back to."""
-    return not os.major(device) and any(
-        item == device and name in ("tmpfs", "ramfs", "hugetlbfs") for item, name, _ in _read_devices()
-    )
+def read_filesystem_type(device: int) -> str:
+    """Return "" for a device that no mount has, such as one that overlayfs gives a layer's files."""
+    return next((name for item, name, _ in _read_devices() if item == device), "")
 
 
 def _read_devices() -> list[tuple[int, str, str]]:
