@@ -97,7 +97,7 @@ System calls cannot distinguish that from `[ -e bad_amplifier ]`, so every rule 
 | No exception: the attempt is discarded, and two states conflict | Chosen. It deleted 90 lines |
 
 A pipeline that waits for one file still publishes with no key: the waiting attempts run again, and then all have seen one state.
-One that waits for either of two files is refused until `unchecked_inputs` lists them, and both messages say so. Lock files that jobs create never needed the exception.
+One that waits for either of two files is refused until `unchecked_inputs` lists them, and both messages say so. At first each such discard also suspended the worker and returned its other jobs, which broke the set-up of fault tests that hold jobs at a gate. Now a job runs again at once on the same worker, and only its second discard suspends it. Lock files that jobs create never needed the exception.
 
 A second reader then found the same guess for sizes: any change of size was taken for a shared log, which hid `[ -s flag ]`. Now only a file that the attempt itself writes may grow.
 
@@ -172,7 +172,7 @@ A tester ran changes through real workers. Eight gave a stale reuse, and nine a 
 
 | Case | Decision |
 | --- | --- |
-| `numpy.memmap` updates a file on tmpfs, which keeps its times. On ext4, so does a second write to a dirty page | `sync_file_range` before hashing makes the next write fault and set the times. tmpfs never cleans a page, so its files are hashed at each use, except ELF files, which would cost every job hundreds of megabytes. An expiry in the digest table would only have narrowed the window. External inputs had the same gap |
+| `numpy.memmap` updates a file on tmpfs, which keeps its times. On ext4, so does a second write to a dirty page | `sync_file_range` before hashing makes the next write fault and set the times. tmpfs never cleans a page, so its files are hashed at each use, except ELF files, which would cost every job hundreds of megabytes. An expiry in the digest table would only have narrowed the window. External inputs had the same gap. On overlayfs that call does nothing, as a second reader suspected and a mount confirmed, so there it is `fdatasync` |
 | `cp -a` copies stale bytecode after its source, which gives it the later ctime | Its mtime counts too. Recording all bytecode was rejected: each machine compiles its own, and they would conflict |
 | Two failed probes, through `/dev/fd/3/` and `/proc/self/root/` | Those links are resolved like `/proc/self/cwd/` |
 | Removing `in_worker` reused results that had shared module state | It reruns them, like `shares_module_state`. So does removing `checks_exit_codes` |

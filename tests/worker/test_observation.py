@@ -200,6 +200,48 @@ def test_reverted_change_discards_the_attempt(install_function, data_directory, 
     assert (site.list_done_jobs(), len(site.failures)) == (([0], 0) if last_step == "true" else ([], 1))
 
 
+@pytest.mark.parametrize("definition", ["def", "shared async def"])
+def test_job_that_has_waited_for_a_file_runs_again_at_once(install_function, data_directory, definition):
+    async def create_file():
+        async with site.start_worker(2):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until(log_path.exists)
+            (data_directory / "ready").touch()
+            await site.wait_until_idle()
+
+    log_path = data_directory / "log"
+    body = f"""
+        while not os.path.exists('{data_directory}/ready'):
+            pathlib.Path('{log_path}').touch()
+    """
+    site = install_function(body, definition, unchecked_inputs=(str(log_path),))
+    uvloop.run(create_file())
+    assert (site.list_done_jobs(), list_problems(site)) == ([0], []) and site.cancelled_slot_seconds
+    assert list_records(site)[0].facts["type", f"{data_directory}/ready"] == "file"
+
+
+def test_job_that_sees_two_states_again_is_returned_with_a_problem(install_function, data_directory):
+    async def toggle_file():
+        async with site.start_worker(1):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            for toggle in (path.touch, path.unlink):
+                await wait_until(log_path.exists)
+                log_path.unlink()
+                toggle()
+            await site.wait_until_idle()
+
+    path, log_path = data_directory / "flag", data_directory / "log"
+    body = f"""
+        exists = os.path.exists('{path}')
+        pathlib.Path('{log_path}').touch()
+        while os.path.exists('{path}') == exists:
+            pass
+    """
+    site = install_function(body, unchecked_inputs=(str(log_path),))
+    uvloop.run(toggle_file())
+    assert site.list_done_jobs() == [] and any(str(path) in problem for problem in list_problems(site))
+
+
 @pytest.mark.parametrize("slot_count", [1, 2])
 def test_changed_library_is_imported_again(install_function, tmp_path_factory, monkeypatch, slot_count):
     async def upgrade_library():

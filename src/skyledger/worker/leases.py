@@ -55,6 +55,7 @@ class LeaseState:
         self.unfinished_count = len(self.jobs)
         self.unreported_count = 0
         self.is_cancelled = False
+        self.repeated_indexes: set[int] = set()  # Jobs that ran again here after a discarded attempt.
         self.ready_count = 0  # The jobs from this index on wait for their inputs.
         # The indexes of each running generator, which can still read the inputs of the jobs that it yielded.
         self.open_batches: dict[object, IntArray] = {}

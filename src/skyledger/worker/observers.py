@@ -32,6 +32,7 @@ class Verdict(NamedTuple):
     record: Record | None
     problem: str = ""  # Why the attempt is discarded.
     is_contradiction: bool = False  # Whether `record` differs from what `submit` saw.
+    is_repeatable: bool = False  # The attempt saw two states of a path, as when it waits for a file.
 
 
 class SignalCheck(NamedTuple):
@@ -81,6 +82,7 @@ class StageObserver:
                 None,
                 f"attempts were discarded, because {path} was changed, replaced or hard-linked while they "
                 "used it; if results do not depend on it, list it in unchecked_inputs",
+                is_repeatable=any(layer.changed_names for layer in layers),
             )
         else:
             record = self._checker.build_record(layers)

@@ -1,6 +1,7 @@
 """Starts queued jobs as slots become free, and accepts their results if no file has changed (R19)."""
 
 import asyncio
+import logging
 import math
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
@@ -26,6 +27,8 @@ from skyledger.worker.processes.child import ForkServer
 from skyledger.worker.processes.runner import AttemptRunner
 from skyledger.worker.results import Results
 from skyledger.worker.shared_slots import SlotUser
+
+logger = logging.getLogger(__name__)
 
 MIN_CALL_S = 0.001  # The resolution of the event loop's clock.
 MAX_CALL_JOBS = 4096
@@ -191,6 +194,9 @@ class SlotPool:
             self._free_slots(group.lease, slot_count)
             verdict = (observer and verdicts.get((observer, layers))) or Verdict(None)
             results.record = verdict.record
+            if verdict.is_repeatable and group.lease.repeated_indexes.isdisjoint(results.indexes.tolist()):
+                self._repeat_jobs(group.select_jobs(results.indexes), job_seconds, verdict.problem)
+                continue
             if verdict.problem:
                 self._reject_pipeline(group, verdict)
             if not verdict.problem and not group.lease.is_cancelled:
@@ -199,6 +205,15 @@ class SlotPool:
                 self._outbox.add_cancelled_seconds(job_seconds * len(results.indexes))
                 self._listener.return_jobs(group.select_jobs(results.indexes))
         return group.stage.config.in_worker * min(CHECK_INTERVAL_SHARE * job_seconds, MAX_CHECK_INTERVAL_S)
+
+    def _repeat_jobs(self, group: JobGroup, job_seconds: float, problem: str) -> None:
+        """One file that a job has waited for must not suspend the worker and its other jobs."""
+        if not group.lease.repeated_indexes:
+            logger.warning("jobs run again: %s", problem)
+        group.lease.repeated_indexes.update(group.indexes.tolist())
+        group.lease.start_times[group.indexes] = math.inf
+        self._outbox.add_cancelled_seconds(job_seconds * len(group.indexes))
+        self._listener.enqueue_jobs(group, is_first=True)
 
     def _reject_pipeline(self, group: JobGroup, verdict: Verdict) -> None:
         """The next load starts new fork servers, in case that they have imported the changed file."""

@@ -123,6 +123,11 @@ class FunctionProcess:
         self._baseline_bytes = 0
         self._task = context.tasks.create_task(self._run(limit or contextlib.nullcontext()))
 
+    @property
+    def has_seen_change(self) -> bool:
+        """Whether it has seen two states of a path, which discards its further attempts too."""
+        return any(layer.changed_names for layer in self.layers)
+
     def close(self) -> None:
         if self.is_open:
             self.is_open = False

@@ -60,7 +60,11 @@ class FunctionPool:
         key = ProcessKey(pipeline, stage_name, Resources(resources.cores, memory_mib), is_shared)
         if not is_shared:
             return self._take_idle_process(key)
-        if key not in self._shared_processes or not self._shared_processes[key].is_open:
+        if (
+            (process := self._shared_processes.get(key)) is None
+            or not process.is_open
+            or process.has_seen_change
+        ):
             self._shared_processes[key] = self._take_idle_process(key)
         return self._shared_processes[key]
 
@@ -93,7 +97,7 @@ class FunctionPool:
     def _release_process(self, process: FunctionProcess) -> None:
         if self._shared_processes.get(process.key) is process:
             del self._shared_processes[process.key]
-        if not process.is_reusable:
+        if not process.is_reusable or process.has_seen_change:
             process.close()
         else:
             timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_S, self._expire_process, process)
