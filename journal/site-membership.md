@@ -65,6 +65,7 @@ If the backup is from between the entry and the formation, the number is reused,
 
 ## Later findings
 
+- `site rebuild` trusted the ledger's holders. On real processes, a site that was restored from an older backup than the ledger lacked eight blocks and said so, and the command still gave up their only other holder. It now reads the reports too.
 - On real processes, a voter's old machines ran on after a rebuild at new addresses. They changed nothing, but Raft's rejection goes to a node's current address. A replica without a leader now asks the ledger by RPC.
 - A lone site's services waited for other sites' reports, so a backlog of several checkpoints stalled. It now has a timer instead.
 - The first split of a seven-stage plan with 15M jobs takes 0.04 to 0.07 s for 3 to 16 sites, and overloads none by over 2.7%.

@@ -294,3 +294,22 @@ async def test_old_voters_exit_although_raft_messages_go_to_the_new_addresses(cl
             host.start()
         await asyncio.sleep(40)
     assert [("was replaced by incarnation 1" in error) for error in errors.values()] == [True] * len(hosts)
+
+
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_rebuild_is_refused_if_the_other_holder_has_lost_its_copies(cluster):
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    for host in (hosts := cluster.list_hosts(NORTHMOOR)):
+        host.kill()
+    cluster.wipe_stores(LYRA)
+    await asyncio.sleep(20)
+    records = cluster.campaign.records.values()
+    count = sum(NORTHMOOR in record.holders and WESTHAVEN not in record.holders for record in records)
+    changer = SiteChanger(cluster.operators[LYRA], NORTHMOOR, is_dry_run=True)
+    with pytest.raises(InputError, match=f"--confirm-lost-blocks {count}$"):
+        await changer.rebuild_site()
+    assert await changer.rebuild_site(count) == (1, True)
+    for host in hosts:
+        host.start()
+    await cluster.wait_for_repairs()

@@ -8,8 +8,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from skyledger.client.operator import LEADER_TIMEOUT_S, NODE_TIMEOUT_S, OperatorClient, get_operator_name
+from skyledger.client.polling import LedgerFollower
 from skyledger.config.cluster import Role, interleave_nodes
 from skyledger.config.redaction import redact_job_text
+from skyledger.ledger.membership import find_rebuild_refusal
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.control import AddSite, DrainSite, RebuildSite, RetireSite, SiteChange
@@ -21,6 +23,7 @@ from skyledger.protocol.ledger import (
     ChangeSite,
     SiteModes,
 )
+from skyledger.protocol.monitoring import GET_SITE_REPORTS
 from skyledger.protocol.operator import SiteStatus
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import InputError, SkyledgerError
@@ -94,7 +97,26 @@ class SiteChanger:
         ):
             return SiteChangeResult(latest, is_changed=False)
         await self._check_stopped(record.incarnation)
-        return await self._commit_change(RebuildSite(self._site, latest + 1, lost_block_count))
+        await self._check_reported_copies(change := RebuildSite(self._site, latest + 1, lost_block_count))
+        return await self._commit_change(change)
+
+    async def _check_reported_copies(self, change: RebuildSite) -> None:
+        """Refuse if the other holders report that they lack blocks, which the site's disks may still have."""
+        client, errors = self._client, []
+        for site in self._cluster.list_sites(client.site):
+            if site == self._site:
+                continue
+            try:
+                reports = await client.call_leader(GET_SITE_REPORTS, None, site=site)
+                if any(aged.report.missing_blocks for name, aged in reports.items() if name != self._site):
+                    await (follower := LedgerFollower(client)).update_ledger(site)
+                    if refusal := find_rebuild_refusal(follower.ledger, change, reports):
+                        raise InputError(refusal)
+                return
+            except RpcError as error:
+                errors.append(str(error))
+        if errors:
+            raise SkyledgerError(f"no other site reports its copies ({errors[0]}); repeat the command")
 
     async def retire_site(self, report_progress: ProgressCallback | None = None) -> SiteChangeResult:
         """With `report_progress`, first drain the site unless it is fenced, and wait until it is ready."""

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.ledger.campaign import Campaign
-from skyledger.ledger.replicas import find_underreplicated_blocks
+from skyledger.ledger.replicas import Reports, find_unavailable_blocks, find_underreplicated_blocks
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.control import AddSite, AuditRecord, RebuildSite, RetireSite, SiteChange
 from skyledger.protocol.ledger import CheckpointBlock, FormSite, Proposal, SiteModes, SiteRecord
@@ -55,7 +55,7 @@ def find_refusal(ledger: Ledger, change: SiteChange) -> str | None:
         case RebuildSite() if record.is_retired:
             return f"site {site} is retired; `skyledger site add {site}` returns it"
         case RebuildSite():
-            return _find_rebuild_refusal(ledger, change)
+            return find_rebuild_refusal(ledger, change, {})
     return None
 
 
@@ -99,11 +99,18 @@ def record_formation(ledger: Ledger, site: str, token: str) -> str | None:
     return None
 
 
-def _find_rebuild_refusal(ledger: Ledger, change: RebuildSite) -> str | None:
+def find_rebuild_refusal(ledger: Ledger, change: RebuildSite, reports: Reports) -> str | None:
+    """The ledger knows who has stored a block, and only `reports` who has since lost a copy."""
     site, fenced_sites = change.site, ledger.site_modes.all_fenced
     if site not in fenced_sites and _count_open_blocks(ledger, site):
         return _describe_missing_fence(site)
-    lost_count = _count_dependent_blocks(ledger, site, fenced_sites, 1)
+    lost_count = sum(
+        len(
+            each.held_blocks.get(site, BitMap())
+            & find_unavailable_blocks(each, {site, *fenced_sites}, reports)
+        )
+        for each in ledger.campaigns.values()
+    )
     if lost_count > change.lost_block_count:
         return (
             f"{lost_count:,} accepted block(s) are held by {site} and by no other site without a fence. "
@@ -120,7 +127,7 @@ def _find_retirement_refusal(ledger: Ledger, site: str) -> str | None:
         )
     if count := _count_open_blocks(ledger, site):
         return f"site {site} still owns {count:,} unaccepted block(s)"
-    if count := _count_dependent_blocks(ledger, site, ledger.out_of_service_sites, REQUIRED_SITE_COUNT):
+    if count := _count_dependent_blocks(ledger, site):
         return f"{count:,} accepted block(s) of {site} are not yet at {REQUIRED_SITE_COUNT} other sites"
     return None
 
@@ -132,12 +139,12 @@ def _describe_missing_fence(site: str) -> str:
     )
 
 
-def _count_dependent_blocks(ledger: Ledger, site: str, absent_sites: Iterable[str], holder_count: int) -> int:
-    """Count the blocks of `site` that fewer than `holder_count` other sites hold, without `absent_sites`."""
-    excluded_sites = {site, *absent_sites}
+def _count_dependent_blocks(ledger: Ledger, site: str) -> int:
+    """Count the blocks of `site` that fewer than two other sites in service hold."""
+    excluded_sites = {site, *ledger.out_of_service_sites}
     return sum(
         campaign.held_blocks.get(site, BitMap()).intersection_cardinality(
-            find_underreplicated_blocks(campaign, excluded_sites, {}, holder_count)
+            find_underreplicated_blocks(campaign, excluded_sites, {}, REQUIRED_SITE_COUNT)
         )
         for campaign in ledger.campaigns.values()
     )
