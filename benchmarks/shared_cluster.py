@@ -12,7 +12,8 @@ from pathlib import Path
 SITES = {f"site{index}": share for index, share in enumerate((30, 18, 14, 10, 8, 6, 5, 4, 3, 2))}
 ADDED_SITE, RETIRED_SITE, FAILING_SITES = "site5", "site7", ("site4", "site6")
 ADDED_ROUND_TRIPS_MS = (0, 60, 130, 0, 20, 40, 90, 110, 150, 170)  # Pairs are 20 to 340 ms apart.
-SLOTS_PER_WORKER = 10
+SLOTS_PER_PERCENT = 20
+SLOTS_PER_WORKER = 40
 JOB_SECONDS = 4.0
 SETTLING_S = 10.0
 MAX_BUSY_PROGRESS = 0.6  # Later, a campaign may have finished its part at some sites.
@@ -51,14 +52,16 @@ def write_scenario(directory: Path, scale: float) -> Path:
     """`scale` multiplies the jobs, and the times of the submissions and faults."""
     directory.mkdir(parents=True, exist_ok=True)
     text = format_campaign("main", 10, round(700 * scale), 10, 14, "patch_order = 8\nshard_jobs = 800")
-    workers = ", ".join(f"{site} = {2 * value}" for site, value in SITES.items())
+    workers = ", ".join(
+        f"{site} = {max(1, value * SLOTS_PER_PERCENT // SLOTS_PER_WORKER)}" for site, value in SITES.items()
+    )
     distances = ", ".join(
         f"{site} = {value}" for site, value in zip(SITES, ADDED_ROUND_TRIPS_MS, strict=True)
     )
     text += f"""
 [testbed]
 workers = {{ {workers} }}
-workers_per_process = 60
+workers_per_process = 4
 slots_per_worker = {SLOTS_PER_WORKER}
 store_nodes = 2
 round_trip_ms = 20
@@ -113,11 +116,12 @@ def main() -> None:
     subprocess.run([sys.executable, "-m", "skyledger", "run", path, "--output", run], check=True)
     report = json.loads((run / "report.json").read_text())
     print(f"bound / makespan = {report['lower_bound_s']:.0f} / {report['makespan_s']:.0f} s")
+    print("CPU seconds:", {role: round(item["cpu_s"]) for role, item in report["resources"].items()})
     for name, ratios in measure_shares(run / "status.jsonl").items():
         near_count = sum(abs(ratio - 1) <= 0.2 for ratio in ratios)
         print(
-            f"{name}: median {statistics.median(ratios):.2f} of its share, "
-            f"and within a fifth in {near_count} of {len(ratios)} samples"
+            f"{name}: {report['campaigns'][name]['makespan_s']:.0f} s; median {statistics.median(ratios):.2f} "
+            f"of its share, within a fifth in {near_count} of {len(ratios)} samples"
         )
 
 
