@@ -118,9 +118,10 @@ def main() -> None:
     print(f"bound / makespan = {report['lower_bound_s']:.0f} / {report['makespan_s']:.0f} s")
     print("CPU seconds:", {role: round(item["cpu_s"]) for role, item in report["resources"].items()})
     for name, ratios in measure_shares(run / "status.jsonl").items():
+        makespan_s = report["campaigns"][name]["makespan_s"]
         near_count = sum(abs(ratio - 1) <= 0.2 for ratio in ratios)
         print(
-            f"{name}: {report['campaigns'][name]['makespan_s']:.0f} s; median {statistics.median(ratios):.2f} "
+            f"{name}: {makespan_s:.0f} s; median {statistics.median(ratios):.2f} "
             f"of its share, within a fifth in {near_count} of {len(ratios)} samples"
         )
 

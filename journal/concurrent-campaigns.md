@@ -1,0 +1,39 @@
+# Concurrent campaigns
+
+The ledger allowed one open campaign, and 35 places asked it for "the latest". A trial had to wait for the main campaign, or close it. R26 is the rule that replaced this.
+
+## Dividing the slots
+
+| Option | Outcome |
+| --- | --- |
+| Whole workers, by weight | Rejected unbuilt. A site with one large worker cannot be divided, and a worker idles while it drains for a switch |
+| One worker identity for each campaign | Rejected unbuilt. Twelve campaigns would multiply a fleet's polls by twelve. Creating identities on demand hides workers from a campaign, whose reuse checks (R18.3) and stall rules need them all |
+| Give each lease to the campaign that has used least | Rejected unbuilt. Short jobs need a history, since one lease fills a worker. With long jobs a history overshoots for a whole job duration |
+| **A quota for each worker and campaign** | Built. One poll has a part for each campaign, each campaign has its own scheduler and table of all workers, and the worker enforces the quotas |
+
+A quota covers only the jobs that a worker holds, so a paused, blocked or unloadable campaign holds no slot. Slots of long jobs move only once they are free: choosing a worker in advance would wait for that worker's job, while another's ends sooner.
+
+A share can be a fraction of a slot, so a credit rounds it up and down in turn. At first the credit was added to the target, by up to a slot either way. With two slots, equal shares and 40 s jobs, both slots then changed campaign together. It now only chooses between floor and ceiling.
+
+## The fence timeout
+
+A fence voids a site's receipts and starts repairs for every campaign, so there is one timeout. The minimum lets a trial revoke the main campaign's jobs. The maximum lets a trial without `[policy]` delay a failover by six hours.
+The oldest campaign's came first, until the second reading noted that a trial can be submitted first. It is now the largest campaign's.
+
+## Cost
+
+| One campaign: a one-slot worker's poll with a new lease | Bytecodes | Time on a busy machine, three runs |
+| --- | ---: | ---: |
+| One scheduler | 8,874 | 126 to 145 µs |
+| A table and a reply part for each campaign | | 154 to 168 µs |
+| Also no second selection of jobs once the worker is full | 8,130 | 122 to 151 µs, against 107 to 131 µs in the same minute |
+
+With ten simulated sites and twelve campaigns, 14% of all CPU time went to rebuilding all twelve reports for each `status`. A query now rebuilds its own campaign's.
+
+## What campaigns still share
+
+These cost time, and change no result.
+
+- A worker runs one record check at a time, so a hung check delays the site's other successors.
+- An exception in one scheduler restarts all of a site's, as in a failover.
+- Workers have one pipeline directory. A new file there stops a campaign with unobserved stages until its `pipeline update`.
