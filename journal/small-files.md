@@ -16,6 +16,8 @@ A store remembered every unnamed pack until its campaign ended, which would now 
 
 **Cost.** Each small pack is read, written and deleted once more, and takes its space twice until the acceptance. A successor that reuses part of a block copies its part of a concatenation.
 
+On real processes, one run: 240 one-slot workers finished 6,074 jobs, most with five outputs of 4 kB. After the acceptance their site had 1,878 files, or 0.15 for each job and copy.
+
 ## Uploads
 
 One store's write path alone, with 64 concurrent files of 20 kB, one run each on a machine with a load average above 150:
@@ -35,4 +37,4 @@ I had expected the first fsync of a batch to make the others free. They still to
 | Idle site storage | A block is listed when its facts change, and once more a minute or two later. The scrub finds later writes, and the search for purged files runs every ten minutes instead of every minute | |
 
 **Not done.** A store's restart still changes its token, so the site checks every file, though merged blocks have few. A digest of each block's file names would not show a truncated file, nor a write after the last heartbeat that a rollback undid.
-An idle store on site storage still makes several requests a second for R16's marker, probes and generations.
+In the simulator an idle store on site storage still makes 3.5 calls a second for R16's marker, probes and generations. 673fd7c made 4.1, of which 0.4 were listings of a very small campaign.

@@ -36,7 +36,11 @@ The same 2,000 workers on idle cores, with 60 s of overload, alternately. The bu
 In the simulator, with 150 workers on three stores, one run each: 8.4 jobs/s at a slowdown of 200, against 2.3, and 0.9 at 400, against none.
 The expected failure used 800, at which the stores' fixed work exceeds their cores: nine workers then finish four jobs in 80 s. Its replacement makes the same comparison at 400, where nine workers and 150 each finish 70.
 
+**Still open.** That is half the old test's workers for each core. With 300 workers, two builds finished 27 and 52 jobs, so an expected failure remains. A profile shows the stores mostly reading and answering small frames.
+The probable cause is that a refused worker returns within 20 s, however long the queue is. Queueing by bytes alone, with call timeouts to match, is the next thing to try.
+
 ## Wrong guesses
 
+- I took those frames for pings, and had the leader name busy stores, for which workers used the longest timeout. That finished 54 jobs instead of 52, and was not kept.
 - I expected the front end to announce its longer interval in time. After a sudden 400-fold slowdown in the simulator every reply took longer than the poll's timeout, so no worker learned it, and no job finished in 80 s. With the last part, 70 did.
 - The first version announced a paused store by answering the open polls once. A worker that has just got a lease has none, and ignores the reply to a call that it has replaced, so it waited 31 s.

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -240,7 +241,8 @@ async def test_block_is_fetched_by_kind_without_a_round_trip_per_pack(completion
     cluster = await start_cluster()
     completions = [complete_jobs(range(4 * index, 4 * index + 4)) for index in range(completion_count)]
     packs = [pack for completion, _ in completions[:10] for pack in completion.packs]
-    seal = await cluster.seal_completions(completions, 4 * completion_count)
+    with mock.patch("skyledger.formats.pack_merging.MAX_SMALL_PACK_BYTES", 0):  # The packs stay separate.
+        seal = await cluster.seal_completions(completions, 4 * completion_count)
     client = cluster.connect_client("westhaven", Role.REGISTRY)
     blocks = [BlockFiles(seal.manifest, (FileKind.INPUT,), FROM_LYRA)]
     duration_s, result = await measure_duration(client.ensure_block_replicas(blocks))

@@ -8,7 +8,9 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.sites import OFFER_BLOCK
 from tests.simulation.cluster import run_cluster
+from tests.simulation.overload import Bottleneck
 from tests.simulation.settings import LYRA, ONLY_LYRA, SITES, Settings
+from tests.simulation.test_overload import measure_overload
 from tests.simulation.test_store_space import (
     LimitedDisks,
     build_settings,
@@ -17,6 +19,14 @@ from tests.simulation.test_store_space import (
 )
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
+
+
+@pytest.mark.timeout(1200)
+@pytest.mark.xfail(raises=AssertionError, reason="2.18: 40 to 75% remain, depending on the schedule")
+def test_saturated_stores_keep_their_throughput_at_a_twentieth_of_their_sizing():
+    slowdown = 400  # With 100 workers for each store, that is 40,000 workers for each core.
+    expected_job_count = measure_overload(Bottleneck.STORES, 9, slowdown)["done"]
+    assert measure_overload(Bottleneck.STORES, 300, slowdown)["done"] >= 0.9 * expected_job_count
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="2.19: the disks fill before a heartbeat reports their size")
