@@ -119,6 +119,35 @@ In the first phase the tail is 10 s, or 3%. The barriers cost 1 s on each side o
 4. **Publication's livelock (fixed).** The start of each attempt caused an election, and the deposed leader kept the call. Both fixes are in aeabe47f, with `tests/simulation/test_term_end.py`.
    I attached a debugger to the live registries and repeated `release publish` before I restarted them, so the run has no makespan.
 
+### Question: does the rate follow the blocks?
+
+In that run Eastfield's 37 machines did 620,000 `calibrate` jobs a second, while Lyra's 87 did 440,000 and Westhaven's 74 did 300,000, with their leaders' interpreters saturated.
+Under a tenth of a leader's samples were in code whose cost grows with jobs. A quarter of the blocks should therefore let every site reach Eastfield's 60 µs for each job, but
+each worker would expand larger shards, and each block would wait longer for its last job. One machine saturates its cores long before a leader, so it cannot show which effect is larger.
+
+**Answer: `calibrate` follows the blocks, but the makespan does not.** One run at 14d20809 with 2,139 shards instead of 7,251, through the same three faults, **published after 864 s without intervention, and verified in 134 s.**
+
+| | 7,251 shards (c818b31a) | 2,139 shards |
+| --- | ---: | ---: |
+| `submit` | 28 s | 19 s |
+| Lyra's best rate | 0.9M jobs/s | 1.4M |
+| `calibrate` done on half of the machines | 364 s | 256 s |
+| `summarize` done | 397 s | 445 s |
+| The fit, with its inputs | 47 s | 38 s |
+| Third phase | 414 s, with a stalled site | 356 s |
+| Publication | 41 s | About 20 s |
+| Most unaccepted jobs at a site | 18M | 36M |
+
+Blocks of 45 MB made single stores the limit. A few were saturated at 50 MB/s while the median machine was 60% idle, they grew to 2.2 GB, and Eastfield's last 19M jobs took 120 s to be accepted.
+During `summarize` the median machine sent 16 MB/s and wrote 1: a store read a whole manifest from itself, through TLS, for each request for locations, and its cache held four of them. It now reads its own disk.
+Reading only the needed columns, a fifth of the bytes, was built and dropped: it cannot check the manifest's SHA-256, which a test of corrupt inputs requires.
+The default shard size stays, and `sky.shard_jobs` chooses another.
+
+### Question: do the last changes hold at full size?
+
+Rebalancing by slots, merged packs, the stores' overload control and the new lookup of locations all change costs that grow with machines, and none has run on more than one.
+The two-stage year has not run since its publication was fixed. Both years therefore run once more, with default shards.
+
 ## `release.toml` on 32 idle cores
 
 Three runs at 5eb7b18c took 643.7, 643.2 and 644.2 s, and verified. The bound is 537.8 s, and T20 is 615 s. The policy model had predicted 610 to 617 s.

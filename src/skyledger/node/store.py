@@ -115,7 +115,7 @@ async def run_store(
         network.register_handler(ENSURE_REPLICAS, replicator.ensure_replicas)
         network.register_handler(ENSURE_BLOCK_REPLICAS, replicator.ensure_block_replicas)
         network.register_handler(SEAL_BLOCK, BlockSealer(tasks, network, client).seal_block)
-        network.register_handler(READ_LOCATIONS, LocationServer(tasks, client).read_locations)
+        network.register_handler(READ_LOCATIONS, LocationServer(tasks, client, inventory).read_locations)
         documents = DocumentCache(tasks, name, client, inventory, receiver)
         network.register_handler(CACHE_DOCUMENT, documents.cache_document)
         network.register_handler(EXTRACT_ROWS, RowExtractor(network, client).extract_rows)

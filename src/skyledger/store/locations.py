@@ -1,6 +1,8 @@
 """Extracts rows of manifests for workers, which need a few percent of each manifest's bytes."""
 
 import asyncio
+import contextlib
+import hashlib
 from functools import partial
 from typing import NamedTuple
 
@@ -12,9 +14,10 @@ from skyledger.formats.manifest import Manifest, OutputLocations
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsReply, LocationsRequest
+from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, FileRanges, LocationsReply, LocationsRequest
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import SingleFlight
+from skyledger.store.inventory import Inventory
 
 MAX_CACHED_LOCATIONS = 1_000_000  # About 50 MB.
 MAX_CONCURRENT_READS = 4
@@ -31,8 +34,11 @@ class _Columns(NamedTuple):
 
 
 class LocationServer:
-    def __init__(self, tasks: asyncio.TaskGroup, client: StoreClient) -> None:
+    def __init__(
+        self, tasks: asyncio.TaskGroup, client: StoreClient, inventory: Inventory | None = None
+    ) -> None:
         self._client = client
+        self._inventory = inventory
         self._reads: SingleFlight[_Columns] = SingleFlight(tasks)
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         self._cache: LRUCache[_Key, _Columns] = LRUCache(
@@ -64,7 +70,18 @@ class LocationServer:
             return _Columns(file.read_locations(names), images)
 
         async with self._read_slots:
-            contents = await self._client.read_file(manifest)
+            contents = await self._read_own_copy(manifest) or await self._client.read_file(manifest)
             columns = await asyncio.to_thread(read_columns, contents)
         self._cache[manifest, names, with_keys] = columns
         return columns
+
+    async def _read_own_copy(self, file: FileRef) -> bytes | None:
+        """Workers ask a store that should have the file, and the client would read it through TLS."""
+        if self._inventory is None or self._inventory.is_site_wide:
+            return None
+        with contextlib.suppress(OSError):
+            (contents,) = await self._inventory.read_ranges([FileRanges(file, [0], [file.size])])
+            if isinstance(contents, bytes):
+                digest = await asyncio.to_thread(hashlib.sha256, contents)
+                return contents if digest.digest() == file.digest else None
+        return None
