@@ -70,3 +70,7 @@ They now share only with `shares_module_state` or `in_worker`. Otherwise each ca
 Such a function has nothing to share, so it needs no key: `stateless.py` walks what it can reach, and admits only constants, plain functions and a short list of libraries, with no store to a global or attribute and no setter's name.
 Comparing snapshots instead would miss a global that a call sets, uses after an `await`, and resets. The list errs towards isolation: any other library may return a cached array.
 The first list had all of numpy, and a tester (a model) reached a C library's static state through `np.ctypeslib`. Submodules of numpy and pyarrow are now listed one by one.
+
+**Open again above 64 slots.** Of 28 scripts with async pipelines from earlier tests, one on 334 slots keeps a start time in a global on purpose, as the released manual allows. Isolation changes its workload, and gives it 1,000 children.
+So that released pipelines run unchanged, calls share above 64 slots as before, with a warning unless they are stateless or declare it (`tests/known_bugs/test_module_state.py`). Generators on 2 to 64 slots stay isolated.
+Closing the bug is one condition in `FunctionPool._choose_sharing`, and costs such pipelines the key `shares_module_state`.

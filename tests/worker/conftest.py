@@ -85,9 +85,9 @@ def install_function(install_pipeline, monkeypatch):
     def install(body, definition="def", header="", stage="image", imports="", **keys):
         if definition == "shared async def":  # Its concurrent calls have one child.
             definition, keys["shares_module_state"] = "async def", True
+            monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
         body = textwrap.indent(textwrap.dedent(body), "    ")
         source = SOURCE.format(body=body, definition=definition, header=header, stage=stage, imports=imports)
         return install_pipeline(source, inspects_in_child=bool(imports), **{stage: keys})
 
-    monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
     return install

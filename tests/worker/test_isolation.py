@@ -79,15 +79,14 @@ def test_job_inherits_no_permissions_from_the_previous_job(install_function, sta
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("definition", "shared_count"), [("async def", 0), ("shared async def", 1)])
 def test_memory_limits_the_children_of_a_function_that_cannot_share_one(
-    install_function, tmp_path, monkeypatch, definition, shared_count
+    install_function, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(runner, "CHILD_MEMORY_MIB", 500)
     body = "pathlib.Path('tmp').touch(); (DIRECTORY / f'{os.getpgrp()}.pid').touch()"
-    site = install_function(body, definition, unchecked_inputs=("{pipeline}/*.pid",))
+    site = install_function(body, "shared async def", unchecked_inputs=("{pipeline}/*.pid",))
     run_jobs(site, 20, slot_count=20)
-    assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == shared_count + 2
+    assert len(site.list_done_jobs()) == 20 and len(list(tmp_path.glob("*.pid"))) == 1 + 2
 
 
 @pytest.mark.slow

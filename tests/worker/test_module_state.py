@@ -144,9 +144,10 @@ def test_job_does_not_see_the_state_of_a_failed_job(install_function):
         f"async def image(batch): {SCALE_FLAT}; yield build_result(batch)",
     ],
 )
-def test_call_of_a_batch_function_does_not_see_the_state_of_an_earlier_call(install_pipeline, function):
+@pytest.mark.parametrize("slot_count", [1, 2])
+def test_call_of_a_batch_function_does_not_see_the_state_of_another(install_pipeline, function, slot_count):
     async def run_leases(site):
-        async with site.start_worker(1):
+        async with site.start_worker(slot_count):
             for job in range(3):
                 site.grant_lease(IMAGE_BLOCK, [job])
             await site.wait_until_idle()
@@ -172,9 +173,9 @@ def test_shares_module_state_keeps_the_process(install_function, tmp_path, defin
 
 
 @pytest.mark.slow
-def test_async_call_does_not_see_the_cache_of_a_concurrent_one(install_function, caplog):
-    assert_jobs_succeed(install_function(SCALE_FLAT, "async def", imports=CACHED_FLAT), 6)
-    assert caplog.text.count("pipeline.image.shares_module_state = true lets them share one") == 1
+def test_worker_with_many_slots_warns_once_that_async_calls_share_modules(install_function, caplog):
+    run_jobs(site := install_function("load_flat()", "async def", imports=CACHED_FLAT), 6, slot_count=65)
+    assert len(site.list_done_jobs()) == 6 and caplog.text.count("pipeline.image share one copy") == 1
 
 
 @pytest.mark.slow

@@ -79,10 +79,15 @@ def test_function_that_can_reach_state_is_not_stateless(header, body):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("header", "is_shared"), [("", True), ("import random; random.seed(1)", False)])
-def test_stateless_calls_share_a_child_unless_the_import_sets_a_seed(install_function, header, is_shared):
-    body = f"assert (os.getpid() == os.getpgrp()) == {is_shared}"  # An isolated call is a fork.
-    assert_jobs_succeed(install_function(body, "async def", header, imports="import os"), 4)
+def test_jobs_keep_no_fork_if_the_import_sets_a_seed(install_function):
+    body = "assert random.random() == 0.13436424411240122"
+    assert_jobs_succeed(install_function(body, imports="import random; random.seed(1)"), 12)
+
+
+@pytest.mark.slow
+def test_stateless_async_calls_on_many_slots_cause_no_warning(install_function, caplog):
+    run_jobs(site := install_function("pass", "async def", imports="import os"), 3, slot_count=65)
+    assert len(site.list_done_jobs()) == 3 and "share one copy" not in caplog.text
 
 
 @pytest.mark.slow
