@@ -47,4 +47,12 @@ Jobs with outputs of 20, 5 and 20 MB on shared storage cost 7.8 CPU-seconds per 
 | Hashing each pack of several values | 10% |
 | Receiving from the job's process | 9% |
 
-Nothing was changed. A pack's name is its SHA-256, so dropping the second hash changes the stored format. Uploading from a list of buffers would save the join, a tenth of the total.
+`perf` then showed what the Python profile had hidden: two thirds of the worker's time was in the kernel, and the largest part of that cleared fresh pages. A reply of 45 MB is above malloc's largest threshold for `mmap`.
+
+| Change | Verdict |
+| --- | --- |
+| A pool of up to 256 MiB for replies and commands' output files | Kept |
+| A pack is a list of buffers, down to the write or the upload | Kept. Neither was measured alone |
+| One hash for each byte in the worker | Not built: a pack's name is its SHA-256, so that changes the stored format. A pack of one value is hashed once already |
+| `vmsplice` from the job's process | Not built: the sends had a quarter of the receives' samples |
+| Stores hash pieces as they arrive | Not built: reading the file again is what finds a piece that the disk has lost since |
