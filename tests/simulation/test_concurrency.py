@@ -12,7 +12,7 @@ from skyledger.system.errors import InputError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
 from tests.simulation.graphs import BARRIER
 from tests.simulation.scripting import simulate_cluster, start_campaign
-from tests.simulation.settings import LYRA, NORTHMOOR
+from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 from tests.simulation.site_changes import rebuild_site
 from tests.simulation.successors import build_variant_plan, submit_plan
 
@@ -52,11 +52,14 @@ async def test_campaign_is_accepted_beside_a_paused_one_and_survives_its_cancell
 async def test_rebuild_revokes_the_sites_blocks_in_every_open_campaign(cluster):
     await cluster.submit_campaign()
     await submit_other_campaign(cluster)
-    await cluster.operators[LYRA].commit_action(CAMPAIGN, control.Pause())
+    for site in (LYRA, WESTHAVEN):  # Otherwise they may take every block before the rebuild.
+        await cluster.operators[site].set_site_pause(is_paused=True)
     cluster.destroy_site(NORTHMOOR)
     await rebuild_site(cluster, NORTHMOOR)
-    assert any(item.owner == NORTHMOOR and item.epoch == 2 for item in cluster.campaign.records.values())
-    await cluster.operators[LYRA].commit_action(CAMPAIGN, control.Resume())
+    for campaign in map(cluster.get_campaign, (CAMPAIGN, OTHER)):
+        assert any(item.owner == NORTHMOOR and item.epoch == 2 for item in campaign.records.values())
+    for site in (LYRA, WESTHAVEN):
+        await cluster.operators[site].set_site_pause(is_paused=False)
     await cluster.wait_until(lambda: cluster.get_campaign(OTHER).is_complete, f"{OTHER} is accepted")
     await cluster.publish_release(name=OTHER)
     await cluster.finish_campaign()
