@@ -94,10 +94,11 @@ System calls cannot distinguish that from `[ -e bad_amplifier ]`, so every rule 
 | Any unread empty file only warns | Rejected: it publishes when one machine has a flag file and another does not |
 | Only an unread empty file that an accepted attempt saw appear | Built first. A flag file that was created between two probes of one attempt then only warned |
 | The same, after at least three failed probes | Built second. A flag that a job tests in a loop still gave a mixed release |
-| No exception: the attempt is discarded, and two states conflict | Chosen. It deleted 90 lines |
+| No exception: the attempt is discarded, and two states conflict | Built third, and the only sound rule. It refused every pipeline that waits for either of two files, which earlier releases published, and broke the fault scripts that hold jobs at such a gate |
+| The second rule, if the job then never names the file again | Chosen. A flag in a loop now passes only if it appears just before a job's last test |
 
-A pipeline that waits for one file still publishes with no key: the waiting attempts run again, and then all have seen one state.
-One that waits for either of two files is refused until `unchecked_inputs` lists them, and both messages say so. At first each such discard also suspended the worker and returned its other jobs, which broke the set-up of fault tests that hold jobs at a gate. Now a job runs again at once on the same worker, and only its second discard suspends it. Lock files that jobs create never needed the exception.
+The wrong guess behind the third rule was that a discard is cheap. It suspended the worker and returned all its jobs, which cannot be leased again while a registry is down.
+Now a job that saw two states of a path runs again at once on the same worker, and only its second discard suspends it. Lock files that jobs create never needed the exception.
 
 A second reader then found the same guess for sizes: any change of size was taken for a shared log, which hid `[ -s flag ]`. Now only a file that the attempt itself writes may grow.
 

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from skyledger.protocol.software import FindingKind, SoftwareUse, list_comparison_rules
 from skyledger.release.software_comparison import SoftwareComparison
+from skyledger.software.markers import MARKER_CAUSE
 from skyledger.software.records import Record
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
@@ -20,3 +21,17 @@ def test_update_does_not_hide_a_conflict_between_reused_and_new_results_of_one_v
         use = SoftwareUse("lyra", "image", reused_from, "1", record.digest, None, "worker")
         comparison.add_use(use, record.encode())
     assert [finding.kind for finding in comparison.list_findings()] == [FindingKind.CONFLICT]
+
+
+def test_record_that_shows_a_marker_replaces_its_conflict_by_a_warning():
+    comparison = SoftwareComparison(list_comparison_rules([PIPELINE], None))
+    found = {("type", "/ready"): "file", ("size", "/ready"): "0"}
+    for facts, expected in (
+        ({("type", "/ready"): "absent"}, []),
+        (found, [FindingKind.CONFLICT]),
+        (found | {("opaque", "/ready"): MARKER_CAUSE, ("polled", "/ready"): ""}, [FindingKind.MARKER]),
+    ):
+        record = Record(facts)
+        use = SoftwareUse("lyra", "image", None, "1", record.digest, None, "worker")
+        comparison.add_use(use, record.encode())
+        assert [finding.kind for finding in comparison.list_findings()] == expected

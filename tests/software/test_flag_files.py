@@ -1,4 +1,6 @@
-"""Empty files that jobs test. System calls do not show whether one is a setting or the end of a wait."""
+"""Empty files that jobs test. One may be a setting, or the end of a wait."""
+
+import itertools
 
 import pytest
 
@@ -8,22 +10,35 @@ from skyledger.software.observations import Observation, merge_observations
 from tests.software.attempts import PAUSE, list_conflicts, requires_tracing
 
 
-def run_polling_jobs(site, name, probe_count):
+def run_polling_jobs(site, name, probe_count, suffix="true", contents=""):
     """Return the attempts before, during and after the creation of the file."""
     probes = " || ".join([f"[ -e $ROOT/{name} ]"] * probe_count)
-    source = f"{probes} || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ]"
+    source = f"{probes} || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ] && {suffix}"
     early = site.run_job(source, job_number=2)
-    straddling = site.run_job(source, lambda _: site.write_files({name: ""}))
+    straddling = site.run_job(source, lambda _: site.write_files({name: contents}))
     return early, straddling, site.run_job(source)
 
 
 @requires_tracing
-@pytest.mark.parametrize("probe_count", [1, 16])
-def test_flag_that_appears_discards_the_attempt_and_is_a_conflict(site, probe_count):
-    early, straddling, late = run_polling_jobs(site, "flag", probe_count)
+@pytest.mark.parametrize(
+    "arguments", [(1,), (16, "[ -e $ROOT/flag ]"), (16, "cat $ROOT/flag"), (16, "true", "1")], ids=str
+)
+def test_flag_that_appears_discards_the_attempt_and_is_a_conflict(site, arguments):
+    early, straddling, late = run_polling_jobs(site, "flag", *arguments)
     expected = [f"{site.root}/flag"]
     assert (early.discard_reasons, straddling.discard_reasons, late.discard_reasons) == ([], expected, [])
-    assert list_conflicts(early.record, straddling.record, late.record) == expected
+    assert list_conflicts(early.record, late.record) == expected
+
+
+@requires_tracing
+def test_marker_keeps_the_attempt_and_the_release_but_prevents_reuse(site):
+    early, polling, late = run_polling_jobs(site, "ready", 3)
+    assert (polling.exit_code, polling.discard_reasons) == (0, [])
+    for records in itertools.permutations([early.record, polling.record, late.record]):
+        assert list_conflicts(*records) == []
+    expected = [f"{site.root}/ready"]
+    assert site.list_stale_names(early) == site.list_stale_names(polling) == expected
+    assert expected[0] in list_conflicts(early.record, polling.record, site.run_job("cat $ROOT/ready").record)
 
 
 @requires_tracing

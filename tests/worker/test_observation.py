@@ -206,7 +206,8 @@ def test_job_that_has_waited_for_a_file_runs_again_at_once(install_function, dat
         async with site.start_worker(2):
             site.grant_lease(IMAGE_BLOCK, [0])
             await wait_until(log_path.exists)
-            (data_directory / "ready").touch()
+            (data_directory / "staged").write_text("1")
+            (data_directory / "staged").rename(data_directory / "ready")
             await site.wait_until_idle()
 
     log_path = data_directory / "log"
@@ -224,7 +225,7 @@ def test_job_that_sees_two_states_again_is_returned_with_a_problem(install_funct
     async def toggle_file():
         async with site.start_worker(1):
             site.grant_lease(IMAGE_BLOCK, [0])
-            for toggle in (path.touch, path.unlink):
+            for toggle in (path.mkdir, path.rmdir):
                 await wait_until(log_path.exists)
                 log_path.unlink()
                 toggle()

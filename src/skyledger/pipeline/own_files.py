@@ -23,6 +23,7 @@ from skyledger.pipeline.submission import (
 from skyledger.software.digests import FileHasher, HashedFile
 from skyledger.software.evaluation import decode_listing, encode_module_entries
 from skyledger.software.exclusions import NameFilter
+from skyledger.software.markers import MARKER_CAUSE
 from skyledger.software.records import (
     ABSENT,
     CONCEALED_PREFIX,
@@ -116,7 +117,8 @@ class OwnFiles:
                 yield name, _PRIVATE
             elif aspect == "content" or (aspect == "type" and value in ("file", "executable")):
                 is_output = ("written", recorded_name) in record.facts
-                if not (name in self._digests or is_output or self._is_omitted(name)):
+                is_marker = record.facts.get(("opaque", recorded_name)) == MARKER_CAUSE
+                if not (name in self._digests or is_output or is_marker or self._is_omitted(name)):
                     yield name, _EXTRA
             elif aspect == "names" and not self._is_shadowed(recorded_name):
                 if (entries := decode_listing(value)) is not None:

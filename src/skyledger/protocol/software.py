@@ -121,6 +121,7 @@ class FindingKind(enum.IntEnum):
     VARIABLE = 2
     OPAQUE = 3
     EARLIER_BUILD = 4
+    MARKER = 5  # Only the release warns, because the campaign needs no action.
 
 
 class Finding(Message, frozen=True):

@@ -15,6 +15,7 @@ from skyledger.protocol.software import (
 )
 from skyledger.software.conflicts import Conflict, ConflictDetector, select_shared_facts
 from skyledger.software.exclusions import NameFilter
+from skyledger.software.markers import MARKER_CAUSE
 from skyledger.software.records import Record
 from skyledger.software.selection import select_facts
 from skyledger.specs.pipeline import CHANGED_ENVIRONMENT, SOFTWARE_DIGEST_LENGTH, UNRECORDED_ENVIRONMENT
@@ -67,8 +68,11 @@ class SoftwareComparison:
         self, group: _Group, use: SoftwareUse, rule: ComparisonRule | None, record: Record
     ) -> None:
         unchecked = NameFilter(rule.unchecked_inputs if rule else ())
-        facts = record.list_opaque_facts()
-        opaque = [f"{name}: {cause}" for name, cause in facts if not unchecked.find_pattern(name)]
+        facts = [fact for fact in record.list_opaque_facts() if not unchecked.find_pattern(fact[0])]
+        if marker := next((name for name, cause in facts if cause == MARKER_CAUSE), None):
+            predicate = f"include some that cannot be reused ({marker}: {MARKER_CAUSE})"
+            self._add_finding(FindingKind.MARKER, group, predicate)
+        opaque = [f"{name}: {cause}" for name, cause in facts if cause != MARKER_CAUSE]
         cause = record.unobserved_cause or (opaque[0] if opaque and not record.list_files() else None)
         if cause and record.environment is None:
             is_refused = (

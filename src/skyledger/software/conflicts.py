@@ -9,6 +9,7 @@ from skyledger.software.aliases import AliasComparison
 from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, decode_listing, is_path_aspect
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.lookups import LookupComparison
+from skyledger.software.markers import list_data_names
 from skyledger.software.records import (
     ABSENT,
     ENVIRONMENT_KEY,
@@ -57,16 +58,23 @@ class ConflictDetector(Generic[Source]):
         self._aliases = AliasComparison[Source](self._filter)
         self._lookups = LookupComparison[Source](self._filter)
         self._first_variables: tuple[set[str], Source] | None = None
+        self._marker_names: set[str] = set()
+        self._data_names: set[str] = set()
 
     @property
     def conflicts(self) -> list[Conflict[Source]]:
-        return list(self._conflicts.values())
+        """A later record can show that a path is a marker, or that it is not."""
+        marker_names = self._marker_names - self._data_names
+        return [conflict for name, conflict in self._conflicts.items() if name not in marker_names]
 
     def add_record(self, record: Record, source: Source) -> None:
         """`source` identifies the record in conflicts, for example by its worker."""
         if record.digest in self._digests:
             return
         self._digests.add(record.digest)
+        if not self._own_files_only:
+            self._marker_names.update(name for aspect, name in record.facts if aspect == "polled")
+            self._data_names.update(list_data_names(record.facts))
         for name, first_source in self._compare_record(record, source):
             if name not in self._conflicts and not self._filter.find_pattern(name):
                 is_warning = name.startswith("env.")

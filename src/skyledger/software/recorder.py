@@ -334,6 +334,12 @@ class Recorder:
         if operation == "stat" and result == 0:
             status = read_file_status(tracee, call, self._architecture)
             if status and not stat.S_ISLNK(status.mode):
+                if (
+                    describe_mode(status.mode) == "file"
+                    and not status.version[0]
+                    and collector.add_marker(path)
+                ):
+                    return
                 collector.add_fact("type", path, describe_mode(status.mode))
                 if not (inspects_link and stat.S_ISDIR(status.mode)):  # As `realpath` does for each parent.
                     self._last_statuses[tracee.pid] = path, status
@@ -343,6 +349,8 @@ class Recorder:
                         self._bytecode.note_source(tracee.pid, path, status.version)
                 return
         if result == -errno.ENOENT and operation not in ("rename", "link"):
+            if operation == "stat":
+                collector.note_miss(path)
             self._record_absence(tracee, call, path)
             return
         collector.add_fact("type", path)

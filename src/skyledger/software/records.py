@@ -10,6 +10,7 @@
 | `module` | A directory and a module's name | The entries that Python could import |
 | `role` | A path | `program NAME`, `library NAME` or `module NAME` |
 | `alias` | A path that contains a variable's value | See `aliases` |
+| `polled` | A file that appeared after several failed probes | Empty |
 | `written` | One of the pipeline's own files, which the attempt created | Empty |
 | `variable` | `env.NAME` | A keyed hash |
 | `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |
