@@ -3,11 +3,10 @@
 **Problem.** `skyledger run` of a small astropy campaign took 21 to 24 s, against 10 to 13 s at 673fd7c, and a worker's first job cost up to 7 times the bare import (T23).
 
 The profiles are single runs of one slot against a fake site, on one core of a host that stole 25 to 60% of the CPU time. Only their ratios mean anything.
-The module imports astropy, pandas and scipy.
+The module imports astropy, pandas and scipy, which alone took 2.7 CPU-s in the first run.
 
 | Process | CPU-s to the first job, before | After |
 | --- | --- | --- |
-| The bare import | 2.7 | About 2.5 |
 | The inspection, with its own servers | 4.1 | 0.1 |
 | The jobs' server | 4.1 | 3.6 |
 | Its tracer | 2.3 | 2.4 |
@@ -49,5 +48,5 @@ A function that can reach state, such as any that calls astropy, still pays for 
 
 ## Measured and left alone
 
-- **T22, the worker's side.** 60 one-slot workers in one process took 9.4 CPU-ms for each job with five 4 kB outputs. The profile is flat: the event loop and its sends have 40%, thread hand-overs 28%, and no function of ours over 7%.
+- **T22, the worker's side.** 60 one-slot workers in one process took 9.4 CPU-ms for each job with five 4 kB outputs. The profile is flat: the event loop and its sends have 40% of the samples, and no function of ours over 7%. Threads take 28% of the CPU time.
 - **T3, hashing.** A value of 64 bytes takes 0.51 to 0.63 µs with `hashlib`, with copies of an empty hash, or with CPython's own SHA-256. It is call overhead, which only compiled code or fewer digests would remove.
