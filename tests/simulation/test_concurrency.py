@@ -3,13 +3,11 @@
 import asyncio
 import contextlib
 from dataclasses import replace
-from unittest import mock
 
 import pytest
 
 from skyledger.config.campaign import Policy
 from skyledger.protocol import control
-from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.system.errors import InputError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
 from tests.simulation.graphs import BARRIER
@@ -57,9 +55,7 @@ async def test_rebuild_revokes_the_sites_blocks_in_every_open_campaign(cluster):
     for site in (LYRA, WESTHAVEN):  # Otherwise they may take every block before the rebuild.
         await cluster.operators[site].set_site_pause(is_paused=True)
     cluster.destroy_site(NORTHMOOR)
-    # Otherwise the other sites may take all of its blocks before the rebuild, which then revokes none.
-    with mock.patch.object(Balancer, "plan_demand", return_value=[]):
-        await rebuild_site(cluster, NORTHMOOR)
+    await rebuild_site(cluster, NORTHMOOR)
     for campaign in map(cluster.get_campaign, (CAMPAIGN, OTHER)):
         assert any(item.owner == NORTHMOOR and item.epoch == 2 for item in campaign.records.values())
     for site in (LYRA, WESTHAVEN):
