@@ -31,3 +31,15 @@ These are from the simulated campaign of 67 jobs on links of 15 kB/s.
 ## Cost
 
 On fast links that campaign takes 15 s, and has a time only for its last 4 s, because its outputs are too small to prove a rate earlier.
+
+## Accuracy
+
+From 20% done, in the virtual-time model of the five generated campaigns without a fault that were tried:
+
+| Seed | 0 | 1 | 2 | 4 | 106 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Statuses with a time | 98% | 98% | 99% | 99% | 84% |
+| Median error of that time | 9% | 7% | 16% | 6% | 5% |
+
+None of the 121 bounds exceeded the remaining time by over a second. Real processes can be much worse at first. On two cores of an overloaded host, with jobs of at most 2 s,
+the first jobs' durations gave "at least 230 s" with 77 s to go, and later 285 s with 54 s to go. Both figures rest on durations from a stage's first few jobs, and no minimum of samples is required.

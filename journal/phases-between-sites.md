@@ -50,7 +50,7 @@ The guess that imbalance causes the last phase's tail was wrong: one site did en
 The tail is three maxima in a row, since each block waits for the slowest of up to 4,000 jobs: about 17, 15 and 15 s for a median of 6 s. Only jobs that read unsealed blocks would shorten it, which R4 forbids.
 
 Two further changes would suit this scenario alone, and were not made. The fit could start at the smallest site, whose loss idles 6 s less; nothing else favours that site.
-Idle slots could copy every running job, which helps only because synthetic durations are drawn again for each attempt.
+Idle slots could copy every running job, which [would gain nothing](release-tails.md).
 
 ## A site that returns
 

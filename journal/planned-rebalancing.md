@@ -37,6 +37,9 @@ Generated campaigns have steady speeds, and do not change. Lower bound / makespa
 | Before | 0.954 | 0.965 | 0.927 | 0.873 | 0.965 | 0.874 | 0.932 | 0.893 | 0.930 |
 | After | 0.954 | 0.966 | 0.930 | 0.867 | 0.965 | 0.881 | 0.923 | 0.892 | 0.937 |
 
+On real processes, with eight of 32 idle cores each and alternating builds, seed 106 gave 0.909, 0.912 and 0.913 before, and 0.915, 0.910 and 0.913 after.
+Seed 3 gave 0.847 and 0.846 before, and 0.849 and 0.839 after. Its first pair has no result, since the command's own limit of 280 s, which included verification, ended both runs.
+
 ## What lost
 
 | Option | Result |

@@ -82,7 +82,9 @@ async def test_finish_estimate_with_slow_patch_jobs(cluster: SimulatedCluster) -
     while any((status := await cluster.operators[LYRA].get_status()).remaining_job_counts.values()):
         has_seen_patch = status.remaining_job_counts["patch"] < len(cluster.plan.patches)
         if has_seen_patch and status.done_job_count >= 0.2 * status.total_job_count:
-            estimates_s.append(get_time() - started_at + status.remaining_s)
+            # A move can need a link that has carried nothing yet. The bound must then be as accurate.
+            assert status.remaining_s is not None or "the unmeasured rate" in status.finish_limit
+            estimates_s.append(get_time() - started_at + (status.remaining_s or status.min_remaining_s))
         await asyncio.sleep(IMAGE_JOB_S / 2)
     assert len(estimates_s) > 10
     assert estimates_s == pytest.approx([get_time() - started_at] * len(estimates_s), rel=0.2)
