@@ -30,6 +30,11 @@ The oldest campaign's came first, until the second reading noted that a trial ca
 
 With ten simulated sites and twelve campaigns, 14% of all CPU time went to rebuilding all twelve reports for each `status`. A query now rebuilds its own campaign's.
 
+## Shares in virtual time
+
+Four simulated sites with 120 slots ran 4 s jobs of six campaigns, with shares of 5, 10 and four of 1. The mean number of running jobs was 119 or 120 until the last 20 s, and the work over the slots was 0.87 of the makespan.
+Five seconds after the campaign with 10 arrived, the busy slots were 62, 31, 6, 6, 6 and 7, against 63, 32 and 6.3 each. Two small campaigns moved more jobs between sites than they had: each balances by its own part of a site, which changes with the others.
+
 ## What campaigns still share
 
 These cost time, and change no result.

@@ -11,7 +11,7 @@ from skyledger.protocol import control
 from skyledger.system.errors import InputError
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
 from tests.simulation.graphs import BARRIER
-from tests.simulation.scripting import simulate_cluster, start_campaign
+from tests.simulation.scripting import simulate_cluster, start_campaign, wait_until_blocked
 from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
 from tests.simulation.site_changes import rebuild_site
 from tests.simulation.successors import build_variant_plan, submit_plan
@@ -22,10 +22,10 @@ OTHER = "other"
 SMALL_CLUSTER = {"worker_count": 1, "slot_count": 8, "store_count": 2, "exposure_count": 8}
 
 
-async def submit_other_campaign(cluster: SimulatedCluster) -> None:
+async def submit_other_campaign(cluster: SimulatedCluster, **settings: object) -> None:
     """It has the main campaign's blocks and jobs."""
     graph = replace(cluster.settings.stage_graph, label=OTHER)
-    cluster.concurrent_settings[OTHER] = replace(cluster.settings, stage_graph=graph)
+    cluster.concurrent_settings[OTHER] = replace(cluster.settings, stage_graph=graph, **settings)
     cluster.has_one_plan = False
     await cluster.submit_campaign(OTHER)
 
@@ -81,3 +81,20 @@ async def test_source_of_an_older_open_campaign_is_not_pruned_and_gets_no_second
     await asyncio.sleep(0)  # A violation ends the simulation here.
     assert list(cluster.monitor.ledger.facts) == ["source", "successor", OTHER]
     assert not cluster.get_campaign("source").is_pruned
+
+
+@simulate_cluster(stage_graph=BARRIER, policy=Policy(max_attempts=1), **SMALL_CLUSTER)
+async def test_policy_of_one_campaign_excludes_no_job_of_another(cluster):
+    def fail_first_job(key):
+        cluster.pipeline.failing_jobs = cluster.pipeline.failing_jobs or {key: "bad frame"}
+
+    cluster.pipeline.on_start = fail_first_job
+    await cluster.submit_campaign()
+    policy = Policy(max_attempts=1, on_exhausted="exclude", exclude_after_s=1.0, max_excluded_fraction=0.5)
+    await submit_other_campaign(cluster, policy=policy, share=0.01)
+    await cluster.wait_until(lambda: cluster.get_campaign(OTHER).is_complete, f"{OTHER} is accepted")
+    await cluster.publish_release(name=OTHER)
+    await wait_until_blocked(cluster)
+    cluster.check_results(OTHER)  # The policy may have excluded only the failing job.
+    main, other = [await cluster.operators[LYRA].get_status(name) for name in (CAMPAIGN, OTHER)]
+    assert (main.excluded_job_count, other.state) == (0, "published") and other.excluded_job_count > 0
