@@ -38,7 +38,7 @@ Generated campaigns have steady speeds, and do not change. Lower bound / makespa
 | After | 0.954 | 0.966 | 0.930 | 0.867 | 0.965 | 0.881 | 0.923 | 0.892 | 0.937 |
 
 On real processes, with eight of 32 idle cores each and alternating builds, seed 106 gave 0.909, 0.912 and 0.913 before, and 0.915, 0.910 and 0.913 after.
-Seed 3 gave 0.847 and 0.846 before, and 0.849 and 0.839 after. Its first pair has no result, since the command's own limit of 280 s, which included verification, ended both runs.
+Seed 3 gave 0.847 and 0.846 before, and 0.849 and 0.839 after. Its first pair printed nothing, probably because a limit of 280 s, which included planning and verification, ended both runs.
 
 ## What lost
 
@@ -50,3 +50,20 @@ Seed 3 gave 0.847 and 0.846 before, and 0.849 and 0.839 after. Its first pair ha
 
 The model's slots are always the limit, so it cannot judge `UNSTEADY_IMBALANCE_RATIO`, which stays.
 Most of the year's 232 GB of manifests is not due to moves: one second copy of 848M rows of about 200 bytes is 170 GB.
+
+## The older rules
+
+Makespans in s in the model, with one rule disabled. One step of virtual time is 0.3 to 0.5 s, and any change shifts the later draws, so about 1.5 s is noise.
+
+| Disabled | Seed 1 | 2 | 3 | 4 | 6 | 106 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Nothing | 185.9 | 277.3 | 219.3 | 247.6 | 318.3 | 191.5 |
+| `phase-ending` | 187.4 | 279.1 | 219.9 | 250.7 | 321.2 | 192.7 |
+| `deep-fields-first` | 185.9 | 277.3 | 219.3 | 247.6 | 322.1 | 191.5 |
+| `backlog-correction` | 186.2 | 278.2 | 216.3 | 248.0 | 319.1 | 193.0 |
+| `frontier-load` | 187.1 | 276.9 | 218.4 | 248.0 | 318.7 | 193.0 |
+| `import-penalty` | 187.1 | 278.6 | 219.3 | 247.2 | 317.8 | 191.8 |
+| `link-rate` | 185.9 | 277.3 | 219.3 | 247.6 | 318.3 | 191.5 |
+
+Only the first gains on every seed. The last four show no gain here, and are the next to delete. They remain because three of them were [built for saturated links](link-aware-scheduling.md),
+and no such scenario was part of this comparison.

@@ -40,7 +40,7 @@ that run has five times the jobs, and its faults. It was not run again.
 
 | Option | Result |
 | --- | --- |
-| Shards of a quarter of the size | Makespans of 182.2 to 185.3 s instead of 185.6 to 187.0 s, in six runs each. But registries used 20% more CPU time, and stores 45%. Not adopted; `sky.shard_jobs` gives it |
+| Shards of a quarter of the size | Makespans of 182.2 to 185.3 s instead of 185.6 to 187.0 s, in six runs each, on seven cores instead of nine. But registries used 20% more CPU time, and stores 45%. Not adopted; `sky.shard_jobs` gives it |
 | A quarter and a sixteenth, on the full scenario's model with 1,500 steps | 616.4 and 616.1 s instead of 618.3 s. Each block's maximum falls, but more shards compete to be the last |
 | Copy every running job to the idle slots | Not built. A synthetic job's duration follows from its key, as a real one's mostly does from its data, so a copy ends later |
 | The fit at the smallest site | 6 s by calculation, and only because the scenario cuts that site's power. Not built |
