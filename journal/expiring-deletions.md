@@ -23,3 +23,4 @@ An expired deletion is repeated like any failed one.
 **Limits.** The gateways of one endpoint must agree on the time within 5 s. A bucket that is restored by other means needs the same 15 s after the site has stopped. Only SeaweedFS 4.18 was tested.
 
 **Tests.** The simulated test now models the server's deadline and the restore's wait, and suspends the store after either confirmation. `tests/blobs` checks the signature on SeaweedFS, with and without versioning.
+On real processes with SeaweedFS, one run: the stores deleted a pruned campaign's inputs, the restore took 17 s and put back 47 files, and the release verified. No store was suspended in that run.

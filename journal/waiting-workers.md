@@ -37,7 +37,8 @@ In the simulator, with 150 workers on three stores, one run each: 8.4 jobs/s at 
 The expected failure used 800, at which the stores' fixed work exceeds their cores: nine workers then finish four jobs in 80 s. Its replacement makes the same comparison at 400, where nine workers and 150 each finish 70.
 
 **Still open.** That is half the old test's workers for each core. With 300 workers, two builds finished 27 and 52 jobs, so an expected failure remains. A profile shows the stores mostly reading and answering small frames.
-The probable cause is that a refused worker returns within 20 s, however long the queue is. Queueing by bytes alone, with call timeouts to match, is the next thing to try.
+The probable cause is that a refused worker returns within 20 s, however long the queue is. Multiplying workers' call timeouts too, and queueing a call for half of its timeout, gave 77 jobs instead of 52 with one seed, and 6 and 86 with two others. That shows no gain, so it was not kept.
+With 150 workers, three seeds gave 64, 59 and 59.
 
 ## Wrong guesses
 

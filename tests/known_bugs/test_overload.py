@@ -22,7 +22,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
 
 @pytest.mark.timeout(1200)
-@pytest.mark.xfail(raises=AssertionError, reason="2.18: 40 to 75% remain, depending on the schedule")
+@pytest.mark.xfail(raises=AssertionError, reason="2.18: most schedules lose a quarter of the jobs or more")
 def test_saturated_stores_keep_their_throughput_at_a_twentieth_of_their_sizing():
     slowdown = 400  # With 100 workers for each store, that is 40,000 workers for each core.
     expected_job_count = measure_overload(Bottleneck.STORES, 9, slowdown)["done"]
