@@ -178,7 +178,7 @@ A tester ran changes through real workers. Eight gave a stale reuse, and nine a 
 | Two failed probes, through `/dev/fd/3/` and `/proc/self/root/` | Those links are resolved like `/proc/self/cwd/` |
 | Removing `in_worker` reused results that had shared module state | It reruns them, like `shares_module_state`. So does removing `checks_exit_codes` |
 | A job reads `realpath(input) + ".head"`, and the external input's link moves to an equal file | Reading that link is a fact. Such jobs get a record each, unless the links are unchecked |
-| An optional module or program is on one worker's search path only, or is a file there and a package elsewhere | [Lookups](../src/skyledger/software/lookups.py) are compared by name between workers whose variables differ. Refusing every difference of variables would delete aliases and lookups, but refuse any pool whose site gives pilots a variable of its own |
+| An optional module or program is on one worker's search path only, or is a file there and a package elsewhere | [Lookups](../src/skyledger/software/lookups.py) are compared by name, if a variable that differs has the directory in which one succeeded. Any differing variable was enough at first, which refused a hook that only one band has. Refusing every difference of variables would delete aliases and lookups, but refuse any pool whose site gives pilots a variable of its own |
 | `$FITTER` names a whole program, or `cal_v$V.txt` a number | Both get an alias |
 | A path inside an option, `$(dirname $TOOLS)/share`, or `${TOOLS:-/opt/tools}` where one worker lacks the variable | An option's paths and each path's parent get aliases. Without the variable, files of one base name are compared. Any other path that a job computes from a variable still only warns, like `GAIN=2` itself |
 | `if mkdir lock; then rmdir lock; ...`, and a write whose directory is later removed | Open. A failed creation is a fact, and a successful one is not. Recording the name gives each job that calls `mkdtemp` in a shared directory its own record, and so ends reuse at 10,000 jobs. Recording the parent ends reuse for jobs that write to a pilot's scratch directory |

@@ -122,10 +122,12 @@ def test_variable_that_selects_other_software_is_a_conflict(site, source, templa
     assert list_conflicts(other, first)
 
 
-def test_module_that_only_some_jobs_find_is_no_conflict_between_equal_workers(site):
+@pytest.mark.parametrize("source", [OPTIONAL_IMPORT.replace("$SELECTION", "$ROOT/$1"), "$ROOT/$1/fit"])
+@pytest.mark.parametrize("template", ["equal", "pilot-{}", "ROOT/scratch-{}"])
+def test_software_that_only_some_jobs_find_in_their_own_directory_is_no_conflict(site, source, template):
     site.write_files(FITTERS)
-    source = OPTIONAL_IMPORT.replace("$SELECTION", "$ROOT/$1")
-    assert list_conflicts(*(record_job(site, source, "equal", number) for number in (1, 3))) == []
+    records = (record_job(site, source, template.format(number), number) for number in (1, 3))
+    assert list_conflicts(*records) == []
 
 
 def test_missing_module_does_not_conflict_with_a_submodule_of_its_name(site):

@@ -27,18 +27,42 @@ _MOVABLE_ROOTS = ("{prefix}", "{base_prefix}", "{home}")  # Their labels already
 def build_alias_facts(facts: Facts, context: Context) -> Facts:
     """Programs, libraries and modules need one only for their whole path, since their roles are compared."""
     names = {name for aspect, name in facts if aspect in COMPARED_ASPECTS and ("role", name) not in facts}
-    text, entries = "\0".join(names), defaultdict(set)
+    text, entries, selectors = "\0".join(names), defaultdict(set), defaultdict(set)
+    directories = {
+        name.rpartition("/")[0] for (aspect, name), value in facts.items() if is_found(aspect, value)
+    }
     for variable, value in context.variables.items():
         if ("variable", f"env.{variable}") not in context.declared_facts:
             continue
         value_hash = context.declared_facts["variable", f"env.{variable}"][: 2 * _HASH_BYTES]
         for part, suffix in _split_value(value, context):
+            for directory in () if suffix else directories:
+                if f"{directory}/".startswith(f"{part}/"):
+                    selectors[directory].add(value_hash)
             matches = [name for name in names if part in name] if part in text else []
             for name in matches + [part] * (("role", part) in facts):
                 for alias in _list_aliases(name, part, variable + suffix):
                     alias_hash = hmac.digest(context.key, os.fsencode(alias), "sha256")[:_HASH_BYTES].hex()
                     entries[name].add(f"{alias_hash}:{value_hash}")
-    return {("alias", name): " ".join(sorted(items)) for name, items in entries.items()}
+    return {
+        (aspect, name): " ".join(sorted(items))
+        for aspect, values in (("alias", entries), ("selected", selectors))
+        for name, items in values.items()
+    }
+
+
+def is_found(aspect: str, value: str) -> bool:
+    """Whether the fact is the successful end of a search for a module or a program."""
+    return bool(value) if aspect == "module" else aspect == "role" and value.startswith("program ")
+
+
+def map_variables(record: Record, unchecked: NameFilter) -> dict[str, str]:
+    """Return the names of the checked variables, by the hashes of their values in `alias` facts."""
+    return {
+        value[: 2 * _HASH_BYTES]: name
+        for (aspect, name), value in record.facts.items()
+        if aspect == "variable" and not unchecked.find_pattern(name)
+    }
 
 
 def _split_value(value: str, context: Context) -> set[tuple[str, str]]:
@@ -90,7 +114,7 @@ class AliasComparison(Generic[Source]):
 
     def compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
         """Yield each path of `record` that conflicts, with the earlier source."""
-        variables = self._map_variables(record)
+        variables = map_variables(record, self._unchecked)
         yield from self._compare_with_defaults(record, variables, source)
         for (aspect, alias_hash, value_hash), states_by_name in self._group_states(record, variables).items():
             if (key := (aspect, alias_hash)) in self._conflicting_keys:
@@ -129,14 +153,6 @@ class AliasComparison(Generic[Source]):
                     yield f"{reader.path} (selected by a variable)", other.source
             if len(self._readers[base_name]) < _MAX_VARIABLE_SET_COUNT:
                 self._readers[base_name].setdefault(names, reader)
-
-    def _map_variables(self, record: Record) -> dict[str, str]:
-        """Return the names of the checked variables, by the hashes of their values in `alias` facts."""
-        return {
-            value[: 2 * _HASH_BYTES]: name
-            for (aspect, name), value in record.facts.items()
-            if aspect == "variable" and not self._unchecked.find_pattern(name)
-        }
 
     def _group_states(
         self, record: Record, variables: dict[str, str]

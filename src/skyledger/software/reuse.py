@@ -10,7 +10,7 @@ from skyledger.software.evaluation import IDENTITY_PREFIX, LISTING_SUFFIXES, eva
 from skyledger.software.exclusions import FIXED_EXCLUSIONS
 from skyledger.software.records import ABSENT, Record, format_name
 
-_DESCRIPTIVE_ASPECTS = ("role", "alias", "polled", "written", "environment", "unobserved")
+_DESCRIPTIVE_ASPECTS = ("role", "alias", "selected", "polled", "written", "environment", "unobserved")
 
 
 class StaleFact(NamedTuple):
