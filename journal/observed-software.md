@@ -95,7 +95,8 @@ System calls cannot distinguish that from `[ -e bad_amplifier ]`, so every rule 
 | Only an unread empty file that an accepted attempt saw appear | Built first. A flag file that was created between two probes of one attempt then only warned |
 | The same, after at least three failed probes | Built second. A flag that a job tests in a loop still gave a mixed release |
 | No exception: the attempt is discarded, and two states conflict | Built third, and the only sound rule. It refused every pipeline that waits for either of two files, which earlier releases published, and broke the fault scripts that hold jobs at such a gate |
-| The second rule, if the job then never names the file again | Chosen. A flag in a loop now passes only if it appears just before a job's last test |
+| The second rule, if the job then never names the file again | Built fourth. Async jobs that share a process each find the file, so their release was still refused |
+| Discard the attempt, but let the release accept both states if it missed the file three times and then found it once, or if it shared a process | Chosen. No accepted attempt saw two states, and a flag in a job's own process passes only if it appears just before the last test |
 
 The wrong guess behind the third rule was that a discard is cheap. It suspended the worker and returned all its jobs, which cannot be leased again while a registry is down.
 Now a job that saw two states of a path runs again at once on the same worker, and only its second discard suspends it. Lock files that jobs create never needed the exception.

@@ -17,5 +17,5 @@ def test_result_that_depends_on_a_successful_creation_is_not_reused_once_it_woul
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="its calls are those of a job that waits")
 def test_flag_that_appears_before_the_last_test_of_a_loop_is_a_conflict(tmp_path):
-    attempts = run_polling_jobs(Site(tmp_path), "flag", 16)
-    assert list_conflicts(*(item.record for item in attempts))
+    early, _, late = run_polling_jobs(Site(tmp_path), "flag", 16)
+    assert list_conflicts(early.record, late.record)

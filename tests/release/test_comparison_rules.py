@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from skyledger.protocol.software import FindingKind, SoftwareUse, list_comparison_rules
 from skyledger.release.software_comparison import SoftwareComparison
-from skyledger.software.markers import MARKER_CAUSE
 from skyledger.software.records import Record
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
@@ -29,7 +28,7 @@ def test_record_that_shows_a_marker_replaces_its_conflict_by_a_warning():
     for facts, expected in (
         ({("type", "/ready"): "absent"}, []),
         (found, [FindingKind.CONFLICT]),
-        (found | {("opaque", "/ready"): MARKER_CAUSE, ("polled", "/ready"): ""}, [FindingKind.MARKER]),
+        (found | {("polled", "/ready"): ""}, [FindingKind.MARKER]),
     ):
         record = Record(facts)
         use = SoftwareUse("lyra", "image", None, "1", record.digest, None, "worker")

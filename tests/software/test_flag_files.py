@@ -1,7 +1,5 @@
 """Empty files that jobs test. One may be a setting, or the end of a wait."""
 
-import itertools
-
 import pytest
 
 from skyledger.software.checks import AttemptChecker
@@ -11,18 +9,19 @@ from tests.software.attempts import PAUSE, list_conflicts, requires_tracing
 
 
 def run_polling_jobs(site, name, probe_count, suffix="true", contents=""):
-    """Return the attempts before, during and after the creation of the file."""
+    """Return the attempts before, during and after the creation of the file, with one worker's records."""
     probes = " || ".join([f"[ -e $ROOT/{name} ]"] * probe_count)
     source = f"{probes} || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ] && {suffix}"
     early = site.run_job(source, job_number=2)
     straddling = site.run_job(source, lambda _: site.write_files({name: contents}))
-    return early, straddling, site.run_job(source)
+    attempts, checker = (early, straddling, site.run_job(source)), AttemptChecker(site.build_context())
+    for attempt in attempts:
+        attempt.record = checker.build_record([attempt.observation])
+    return attempts
 
 
 @requires_tracing
-@pytest.mark.parametrize(
-    "arguments", [(1,), (16, "[ -e $ROOT/flag ]"), (16, "cat $ROOT/flag"), (16, "true", "1")], ids=str
-)
+@pytest.mark.parametrize("arguments", [(1,), (16, "[ -e $ROOT/flag ]"), (16, "true", "1")], ids=str)
 def test_flag_that_appears_discards_the_attempt_and_is_a_conflict(site, arguments):
     early, straddling, late = run_polling_jobs(site, "flag", *arguments)
     expected = [f"{site.root}/flag"]
@@ -31,14 +30,11 @@ def test_flag_that_appears_discards_the_attempt_and_is_a_conflict(site, argument
 
 
 @requires_tracing
-def test_marker_keeps_the_attempt_and_the_release_but_prevents_reuse(site):
+def test_marker_keeps_the_release_unless_a_job_reads_it(site):
     early, polling, late = run_polling_jobs(site, "ready", 3)
-    assert (polling.exit_code, polling.discard_reasons) == (0, [])
-    for records in itertools.permutations([early.record, polling.record, late.record]):
-        assert list_conflicts(*records) == []
-    expected = [f"{site.root}/ready"]
-    assert site.list_stale_names(early) == site.list_stale_names(polling) == expected
-    assert expected[0] in list_conflicts(early.record, polling.record, site.run_job("cat $ROOT/ready").record)
+    assert polling.discard_reasons == site.list_stale_names(early) == [path := f"{site.root}/ready"]
+    assert list_conflicts(early.record, late.record) == list_conflicts(late.record, early.record) == []
+    assert path in list_conflicts(early.record, late.record, site.run_job("cat $ROOT/ready").record)
 
 
 @requires_tracing

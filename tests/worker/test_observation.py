@@ -221,6 +221,33 @@ def test_job_that_has_waited_for_a_file_runs_again_at_once(install_function, dat
     assert list_records(site)[0].facts["type", f"{data_directory}/ready"] == "file"
 
 
+@pytest.mark.parametrize(
+    ("definition", "hit_count", "is_marker"),
+    [("def", 1, True), ("def", 2, False), ("shared async def", 2, True)],
+)
+def test_record_names_a_marker_that_a_discarded_attempt_waited_for(
+    install_function, data_directory, definition, hit_count, is_marker
+):
+    async def create_file():
+        async with site.start_worker(2):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until(log_path.exists)
+            path.touch()
+            await site.wait_until_idle()
+
+    path, log_path = data_directory / "ready", data_directory / "log"
+    body = f"""
+        results = []
+        while sum(results) < {hit_count}:
+            results.append(os.path.exists('{path}'))
+            if len(results) == 3:
+                pathlib.Path('{log_path}').touch()
+    """
+    site = install_function(body, definition, unchecked_inputs=(str(log_path),))
+    uvloop.run(create_file())
+    assert (("polled", str(path)) in list_records(site)[0].facts) == is_marker
+
+
 def test_job_that_sees_two_states_again_is_returned_with_a_problem(install_function, data_directory):
     async def toggle_file():
         async with site.start_worker(1):

@@ -23,7 +23,6 @@ from skyledger.pipeline.submission import (
 from skyledger.software.digests import FileHasher, HashedFile
 from skyledger.software.evaluation import decode_listing, encode_module_entries
 from skyledger.software.exclusions import NameFilter
-from skyledger.software.markers import MARKER_CAUSE
 from skyledger.software.records import (
     ABSENT,
     CONCEALED_PREFIX,
@@ -117,7 +116,7 @@ class OwnFiles:
                 yield name, _PRIVATE
             elif aspect == "content" or (aspect == "type" and value in ("file", "executable")):
                 is_output = ("written", recorded_name) in record.facts
-                is_marker = record.facts.get(("opaque", recorded_name)) == MARKER_CAUSE
+                is_marker = ("polled", recorded_name) in record.facts
                 if not (name in self._digests or is_output or is_marker or self._is_omitted(name)):
                     yield name, _EXTRA
             elif aspect == "names" and not self._is_shadowed(recorded_name):

@@ -15,8 +15,8 @@ from skyledger.protocol.software import (
 )
 from skyledger.software.conflicts import Conflict, ConflictDetector, select_shared_facts
 from skyledger.software.exclusions import NameFilter
-from skyledger.software.markers import MARKER_CAUSE
-from skyledger.software.records import Record
+from skyledger.software.markers import list_polled_names
+from skyledger.software.records import Record, format_name
 from skyledger.software.selection import select_facts
 from skyledger.specs.pipeline import CHANGED_ENVIRONMENT, SOFTWARE_DIGEST_LENGTH, UNRECORDED_ENVIRONMENT
 from skyledger.store.client import StoreClient
@@ -68,11 +68,13 @@ class SoftwareComparison:
         self, group: _Group, use: SoftwareUse, rule: ComparisonRule | None, record: Record
     ) -> None:
         unchecked = NameFilter(rule.unchecked_inputs if rule else ())
-        facts = [fact for fact in record.list_opaque_facts() if not unchecked.find_pattern(fact[0])]
-        if marker := next((name for name, cause in facts if cause == MARKER_CAUSE), None):
-            predicate = f"include some that cannot be reused ({marker}: {MARKER_CAUSE})"
+        if marker := next(
+            (name for name in list_polled_names(record.facts) if not unchecked.find_pattern(name)), None
+        ):
+            predicate = f"may have found {format_name(marker)} absent or empty, since a job waited for it"
             self._add_finding(FindingKind.MARKER, group, predicate)
-        opaque = [f"{name}: {cause}" for name, cause in facts if cause != MARKER_CAUSE]
+        facts = record.list_opaque_facts()
+        opaque = [f"{name}: {cause}" for name, cause in facts if not unchecked.find_pattern(name)]
         cause = record.unobserved_cause or (opaque[0] if opaque and not record.list_files() else None)
         if cause and record.environment is None:
             is_refused = (

@@ -12,7 +12,9 @@ from typing import NamedTuple
 from skyledger.software.aliases import build_alias_facts
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher, HashedFile
+from skyledger.software.markers import list_polled_names
 from skyledger.software.observations import Observation, add_facts
+from skyledger.software.recent import RecentSet
 from skyledger.software.records import Facts, Record, build_record, format_name, is_own_name
 from skyledger.system.file_versions import get_file_version
 from skyledger.system.mounts import list_immutable_devices, list_network_devices
@@ -22,6 +24,7 @@ CLOSED_FILES_INTERVAL_NS = 1_000_000_000
 CLOSED_FILES_PER_INTERVAL = 200  # More files are checked less often, which bounds the cost to about 0.1%.
 MOUNT_TABLE_INTERVAL_S = 60
 MAX_CACHED_RECORD_COUNT = 32
+MAX_POLLED_NAME_COUNT = 4096
 
 
 class _Layer(NamedTuple):
@@ -46,6 +49,7 @@ class AttemptChecker:
         self._lock = threading.Lock()
         self._layers = weakref.WeakKeyDictionary[Observation, _Layer]()
         self._merged_facts: dict[tuple[bytes, ...], _MergedFacts] = {}
+        self._polled_names = RecentSet[str](MAX_POLLED_NAME_COUNT)  # Of discarded attempts. See `markers`.
 
     def find_changed_path(self, layers: Sequence[Observation]) -> str | None:
         """Blocks. No program can set a ctime, so an overwrite that was reverted shows too."""
@@ -68,6 +72,12 @@ class AttemptChecker:
             if merged is None:
                 facts: Facts = dict(self._context.declared_facts)
                 changed_names = [name for item in layers for name in add_facts(facts, item.facts)]
+                for name in list_polled_names(facts):
+                    self._polled_names.add(name)
+                    self._merged_facts.clear()
+                facts |= {
+                    ("polled", name): "" for name in self._polled_names if facts.get(("size", name)) == "0"
+                }
                 facts |= build_alias_facts(facts, self._context)
                 merged = _MergedFacts(build_record(facts), changed_names)
             self._merged_facts[key] = merged

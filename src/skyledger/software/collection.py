@@ -2,7 +2,6 @@
 
 import functools
 import os
-from collections import Counter
 from collections.abc import Iterable
 
 from skyledger.software.context import Context
@@ -16,7 +15,6 @@ from skyledger.software.evaluation import (
     evaluate_fact,
 )
 from skyledger.software.exclusions import CREATED_DIRECTORIES
-from skyledger.software.markers import MARKER_CAUSE, MIN_POLL_COUNT
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
 from skyledger.software.records import ABSENT, MAX_FACT_COUNT, OWN_LABELS, Facts, is_own_name
@@ -44,8 +42,6 @@ class FactCollector:
         self._created_paths: set[str] = set()  # An existing file or link would have stayed as it was.
         self._modified_directories: set[str] = set()
         self._log_paths: set[str] = set()
-        self._miss_counts = Counter[str]()  # By name.
-        self._marker_names: set[str] = set()
         self._roles: dict[str, str] = {}
 
     def get_name(self, path: str) -> str:
@@ -65,8 +61,6 @@ class FactCollector:
         """Without `value`, the fact is evaluated now."""
         if not (name := self.get_name(path)):
             return
-        if name in self._marker_names:  # The job tests a flag, or reads the file.
-            self._changed_names.add(name)
         if value is None:
             value = evaluate_fact(aspect, path, self._context, self._hasher)
         if aspect not in LISTING_SUFFIXES and (
@@ -81,20 +75,6 @@ class FactCollector:
                 self._resized_paths.add(path)
             else:
                 self._changed_names.add(name)
-
-    def note_miss(self, path: str) -> None:
-        """A `stat` call has failed."""
-        if name := self.get_name(path):
-            self._miss_counts[name] += 1
-
-    def add_marker(self, path: str) -> bool:
-        """A `stat` call has found an empty file. Return False, and add nothing, unless it ends a wait."""
-        if self._miss_counts.pop(name := self.get_name(path), 0) < MIN_POLL_COUNT:
-            return False
-        self._marker_names.add(name)
-        values = {"type": "file", "size": "0", "polled": "", "opaque": MARKER_CAUSE}
-        self._facts |= {(aspect, name): value for aspect, value in values.items()}
-        return True
 
     def add_input_link(self, aspect: str, path: str) -> None:
         """The attempt has read the target of the symbolic link `path`, which `get_name` omits."""
@@ -185,8 +165,6 @@ class FactCollector:
             self._selector.appended_paths.add(path)
         for path in self._resized_paths.difference(self._writable_paths, written_paths):
             self.note_change(path)
-        if not ends_job:  # A later observation could not tell whether the job names them again.
-            self._changed_names |= self._marker_names
         self._settle_database_logs()
         self._settle_writable_paths()
         self._settle_written_paths(written_paths)

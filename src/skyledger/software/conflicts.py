@@ -9,7 +9,7 @@ from skyledger.software.aliases import AliasComparison
 from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, decode_listing, is_path_aspect
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.lookups import LookupComparison
-from skyledger.software.markers import list_data_names
+from skyledger.software.markers import list_data_names, list_polled_names
 from skyledger.software.records import (
     ABSENT,
     ENVIRONMENT_KEY,
@@ -73,7 +73,7 @@ class ConflictDetector(Generic[Source]):
             return
         self._digests.add(record.digest)
         if not self._own_files_only:
-            self._marker_names.update(name for aspect, name in record.facts if aspect == "polled")
+            self._marker_names.update(list_polled_names(record.facts))
             self._data_names.update(list_data_names(record.facts))
         for name, first_source in self._compare_record(record, source):
             if name not in self._conflicts and not self._filter.find_pattern(name):

@@ -26,6 +26,7 @@ from skyledger.software.evaluation import (
 )
 from skyledger.software.exclusions import KERNEL_PATH
 from skyledger.software.kernel import Tracee, get_architecture
+from skyledger.software.markers import PollMonitor
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
 from skyledger.software.recent import RecentSet
@@ -51,9 +52,12 @@ class Recorder:
     """Nothing under `private_directories` is a fact, but the targets of symbolic links there are.
 
     An entry that ends with "-" stands for all directories whose path starts with it.
+    With `is_shared`, several jobs run concurrently in one traced process.
     """
 
-    def __init__(self, context: Context, private_directories: Iterable[str]) -> None:
+    def __init__(
+        self, context: Context, private_directories: Iterable[str], *, is_shared: bool = False
+    ) -> None:
         self.interference = ""  # What the job did that tracing prevents.
         self.has_container = False
         self._context = context
@@ -63,6 +67,7 @@ class Recorder:
         self._collector = FactCollector(context, self._selector, self._hasher)
         self._bytecode = BytecodeRule(context, lambda: self._collector)
         self._sockets = SocketMonitor()
+        self._polls = PollMonitor(is_shared)
         self._listings: dict[int, dict[str, Listing]] = {}  # By thread, until their aspect is known.
         self._last_statuses: dict[int, tuple[str, FileStatus]] = {}  # By thread, if its last call was `stat`.
         self._link_targets = RecentSet[tuple[str, str]](MAX_LINKED_FILE_COUNT)  # Each path and its real path.
@@ -80,6 +85,8 @@ class Recorder:
                 self._add_listings(pid, "names")
             for name in self._sockets.take_listeners(ends_job):
                 self._add_endpoint(name, "another process may have sent data to it")
+            for path in self._polls.take_polled_paths(ends_job):
+                self._collector.add_fact("polled", path, "")
             open_paths = None
             if not ends_job and self._read_count >= MIN_IMPORTED_FILE_COUNT:
                 open_paths = frozenset[str]().union(*map(list_open_paths, self._reader_pids)) or None
@@ -334,23 +341,18 @@ class Recorder:
         if operation == "stat" and result == 0:
             status = read_file_status(tracee, call, self._architecture)
             if status and not stat.S_ISLNK(status.mode):
-                if (
-                    describe_mode(status.mode) == "file"
-                    and not status.version[0]
-                    and collector.add_marker(path)
-                ):
-                    return
                 collector.add_fact("type", path, describe_mode(status.mode))
                 if not (inspects_link and stat.S_ISDIR(status.mode)):  # As `realpath` does for each parent.
                     self._last_statuses[tracee.pid] = path, status
                 if stat.S_ISREG(status.mode):
                     collector.add_fact("size", path, str(status.version[0]))
+                    self._polls.note_hit(path)
                     if path.endswith(".py"):
                         self._bytecode.note_source(tracee.pid, path, status.version)
                 return
         if result == -errno.ENOENT and operation not in ("rename", "link"):
             if operation == "stat":
-                collector.note_miss(path)
+                self._polls.note_miss(path)
             self._record_absence(tracee, call, path)
             return
         collector.add_fact("type", path)

@@ -10,8 +10,8 @@
 | `module` | A directory and a module's name | The entries that Python could import |
 | `role` | A path | `program NAME`, `library NAME` or `module NAME` |
 | `alias` | A path that contains a variable's value | See `aliases` |
-| `selected` | A directory with a module or program, under a variable's path | Keyed hashes of those variables |
-| `polled` | A file that appeared after several failed probes | Empty |
+| `selected` | A directory of software under a variable's path | Keyed hashes of those variables |
+| `polled` | An empty file that a discarded attempt has waited for | Empty |
 | `written` | One of the pipeline's own files, which the attempt created | Empty |
 | `variable` | `env.NAME` | A keyed hash |
 | `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |

@@ -141,7 +141,11 @@ class _Monitor:
     ) -> None:
         self._launch, self._connection = launch, connection
         is_traced = launch.context or launch.traces_signals
-        self._traced = TracedProgram(run, launch.context, parent_directory) if is_traced else None
+        self._traced = (
+            TracedProgram(run, launch.context, parent_directory, is_shared=not launch.starts_session)
+            if is_traced
+            else None
+        )
         self._pid = self._traced.pid if self._traced else fork_process(run)
         if self._traced:
             self._traced.recorder.ignore_paths(launch.ignored_paths)

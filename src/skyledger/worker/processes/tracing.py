@@ -32,6 +32,7 @@ class TracedProgram:
         parent_directory: str,
         *,
         uses_filter: bool = True,
+        is_shared: bool = False,
     ) -> None:
         def run_when_attached() -> None:
             os.close(writer)
@@ -43,7 +44,7 @@ class TracedProgram:
 
         directories = {parent_directory, os.path.realpath(parent_directory)}
         prefixes = [os.path.join(path, JOB_DIRECTORY_PREFIX) for path in directories]
-        self.recorder = Recorder(context or Context({}, {}), prefixes)
+        self.recorder = Recorder(context or Context({}, {}), prefixes, is_shared=is_shared)
         self.tracer = (Tracer if context else SignalTracer)(self.recorder, uses_filter=uses_filter)
         reader, writer = os.pipe()
         self.pid = fork_process(run_when_attached)
