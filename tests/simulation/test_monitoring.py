@@ -78,15 +78,16 @@ async def test_follower_lag_and_repairs_rise_and_return_to_zero(cluster: Simulat
 async def test_finish_estimate_with_slow_patch_jobs(cluster: SimulatedCluster) -> None:
     cluster.pipeline.first_start_delays_s = {(int(patch),): 4 * IMAGE_JOB_S for patch in cluster.plan.patches}
     await cluster.submit_campaign()
-    started_at, estimates_s = get_time(), []
+    started_at, estimates_s, bound_count = get_time(), [], 0
     while any((status := await cluster.operators[LYRA].get_status()).remaining_job_counts.values()):
         has_seen_patch = status.remaining_job_counts["patch"] < len(cluster.plan.patches)
         if has_seen_patch and status.done_job_count >= 0.2 * status.total_job_count:
             # A move can need a link that has carried nothing yet. The bound must then be as accurate.
             assert status.remaining_s is not None or "the unmeasured rate" in status.finish_limit
+            bound_count += status.remaining_s is None
             estimates_s.append(get_time() - started_at + (status.remaining_s or status.min_remaining_s))
         await asyncio.sleep(IMAGE_JOB_S / 2)
-    assert len(estimates_s) > 10
+    assert len(estimates_s) - bound_count > 10 and bound_count <= len(estimates_s) / 4
     assert estimates_s == pytest.approx([get_time() - started_at] * len(estimates_s), rel=0.2)
 
 
