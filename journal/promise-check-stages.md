@@ -1,7 +1,7 @@
 # The promise check for stages and sites
 
 [The earlier check](promises.md) covered two stages at three sites. Its checks all ran again here, on any graph. Whoever wrote this page wrote no product code.
-Concurrent campaigns (R26) were not built, so nothing checks them.
+[A second pass](promise-check-campaigns.md) added concurrent campaigns, and has the later runs.
 
 ## Method
 
@@ -23,6 +23,12 @@ Concurrent campaigns (R26) were not built, so nothing checks them.
 | A second instance inherits exclusions, and has the first one's bytes or its own. R8 keeps the packs | `invariants/stages.py`; every deletion |
 | R24: each accepted job's rows are gathered once | `invariants/stages.py` |
 | R25.1 to R25.3: no old incarnation counts, a retirement leaves two holders, a rebuild revokes | `invariants/control.py`; three `no_r25_*` mutations; histories |
+| R26: a command changes only its own campaign, and a site's change is audited by every open one | `invariants/ledger.py`; `no_r26_cancellation`, `no_r26_rebuild`; histories, which judge each campaign as if it were alone |
+| R26: a paused campaign stops no other, and no job runs with another's parameters | Seeds; `no_r26_pause`; `invariants/stages.py` |
+| R17.8 and R18.5 with several open campaigns | `invariants/reuse.py`; `no_r26_sources`, `no_r26_descendants`; history `cancellation` |
+| R26: each campaign gets its share | Only `test_shares.py` |
+| `set-readable`, `prioritize` and a site that only votes keep P1 to P4 | Seeds from 5,000,000. No job fails for an unreadable image there; `test_set_readable.py` has that |
+| R12.11, and deletions that expire on S3 | Only `test_resizing.py` and `test_expiring_deletions.py` |
 
 The rows of the earlier list that concern input files, isolation, security and the catalog server were checked only by their own tests.
 
@@ -32,7 +38,7 @@ The rows of the earlier list that concern input files, isolation, security and t
    Simulation seed 2,000,618 had shown such a prefix half an hour earlier. It was taken for a harmless gap in the checker, because no lease followed there. That guess was wrong.
    The site now waits for its own incarnation. Histories 2,000,106 and 2,000,109 still failed after that, for another reason: a rebuilt registry repeats lease ids, and the checker matched a reply with a grant from 55 s later.
    With that corrected, both records pass. The same defect may explain 2,000,013, so only the simulation proves that the site acted on a prefix.
-   `checker/probes.py` still assumes unique lease ids, so its verdicts on refunds after a rebuild may be wrong.
+   `checker/probes.py` assumed unique lease ids too, and now keeps a site's probes apart by rebuild.
 2. **`verify` called an intact release damaged** if no stage read the first instance of a repeated one (seed 2,000,376). No named graph has that shape.
 3. **A job that always failed was confirmed for ever** (seed 3,010,129), because the probes between its confirmations were excluded jobs.
 4. While a site was added, a leader with the old cluster file raised `KeyError` for the new site's links. Found by following the manual.
