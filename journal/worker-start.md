@@ -50,3 +50,21 @@ A function that can reach state, such as any that calls astropy, still pays for 
 
 - **T22, the worker's side.** 60 one-slot workers in one process took 9.4 CPU-ms for each job with five 4 kB outputs. The profile is flat: the event loop and its sends have 40% of the samples, and no function of ours over 7%. Threads take 28% of the CPU time.
 - **T3, hashing.** A value of 64 bytes takes 0.51 to 0.63 µs with `hashlib`, with copies of an empty hash, or with CPython's own SHA-256. It is call overhead, which only compiled code or fewer digests would remove.
+
+## Against 673fd7c
+
+Three alternating runs of 673fd7c and 4eb2bb86 on 32 cores of an EPYC virtual machine, with four measurements at once on separate cores. The host was contended, and much more so in the newer build's runs, so this is no clean comparison.
+
+| | 673fd7c | 4eb2bb86 |
+| --- | --- | --- |
+| Wait for the host's CPUs, s | 899, 56, 10 | 1,131, 421, 111 |
+| `benchmarks/small_campaigns.py`: `astropy_import`, s | 52, 23, 22 | 72, 41, 36 |
+| `astropy_jobs`, s | 34, 24, 20 | 49, 36, 28 |
+| `tutorial`, s | 57, 24, 22 | 101, 68, 49 |
+| CPU-s to a worker's first job; the bare import took 1.4 to 2.1 | 9.9; two runs' output was lost | 22.1, 16.4; one was lost |
+| T13, CPU-s per GB of the worker, its children and the stores: shared storage | 20.1, 4.9, 4.7 | 25.2, 5.8, 4.9 |
+| Of that, the worker | 14.3, 3.3, 3.2 | 4.1, 3.0, 2.6 |
+| Local stores | 18.4, 15.9, 11.4 | 40.5, 16.5, 13.9 |
+
+**Small campaigns are still slower, and T23 and T13 are missed.** My profiles ran on one core, which hid the largest cost: on several, each ptrace stop wakes two idle virtual CPUs, and waits for the host each time.
+For large outputs, the worker's gain is offset by the children, probably because a fork's outputs need fresh pages.
