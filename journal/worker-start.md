@@ -68,3 +68,15 @@ Three alternating runs of 673fd7c and 4eb2bb86 on 32 cores of an EPYC virtual ma
 
 **Small campaigns are still slower, and T23 and T13 are missed.** My profiles ran on one core, which hid the largest cost: on several, each ptrace stop wakes two idle virtual CPUs, and waits for the host each time.
 For large outputs, the worker's gain is offset by the children, probably because a fork's outputs need fresh pages.
+
+## Tried, and not yet adopted: one CPU for the server and its tracer
+
+At each stop, the tracer pinned itself and the tracee to its current CPU. It restored both affinities at `sched_getaffinity`, `sched_setaffinity`, every form of `clone` and its own exit, and every 2,048 stops so that the pair could move.
+A library, its subprocess and the job all saw the worker's CPUs. Two alternating runs against a fake site, on two cores of a contended host, where the bare import took 1.8 CPU-s:
+
+| To the first job, without the worker's own imports | Unpinned | Pinned |
+| --- | --- | --- |
+| Wall time, s | 10.4, 10.0 | 7.3, 6.8 |
+| CPU-s | 7.5, 7.5 | 6.3, 5.8 |
+
+It needs testing under cpusets, with many workers on a machine, and on aarch64. It would not reach T23 alone.
