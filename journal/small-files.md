@@ -29,6 +29,8 @@ One store's write path alone, with 64 concurrent files of 20 kB, one run each on
 
 I had expected the first fsync of a batch to make the others free. They still took about 4 ms each, so a batch now has a thread for every four files, up to eight.
 
+The simulated overload of the stores then was none: they served all 75 offered jobs/s, so the mutation without backpressure passed. That scenario now makes them twice as slow.
+
 ## Maintenance
 
 | Event | Work now | Rejected |

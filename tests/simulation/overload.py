@@ -61,6 +61,8 @@ SLOWDOWN_SCALES = {
     Bottleneck.STORAGE: 10_000,
     Bottleneck.LEADER: 50_000,
 }
+# Stores batch their uploads under load, so at their scale above they would serve five times the normal load.
+OVERLOAD_SCALES = SLOWDOWN_SCALES | {Bottleneck.STORES: 6000}
 
 
 @dataclass(frozen=True)
@@ -182,7 +184,7 @@ async def run_overload(cluster: SimulatedCluster, overload: Overload) -> None:
         await asyncio.sleep(NORMAL_JOB_S / overload.worker_count)
     meter = LoadMeter(cluster, overload.bottleneck)
     await meter.measure_period(WARM_UP_S)
-    slowdown = SLOWDOWN_SCALES[overload.bottleneck] / overload.worker_count
+    slowdown = OVERLOAD_SCALES[overload.bottleneck] / overload.worker_count
     limit_capacity(cluster, overload.bottleneck, LYRA, slowdown)
     try:
         before = await meter.measure_period(MEASUREMENT_S)
