@@ -65,12 +65,13 @@ Each seed ran once, on the newest commit at the time. The goals of 3,000 seeds a
 | Seeds | Count | Commits | Failures |
 | --- | ---: | --- | --- |
 | 4,000,000 to 4,000,397 | 398 | 9, from f41ce6f5 to 4b24cf72 | None |
-| 5,300,000 to 5,300,561 | 561 | 20, from 4b24cf72 to e40b8b20 | 5,300,208, a defect of the R24 check; it passes since 3098fc9d |
-| 6,000,000 to 6,000,002, and 6,010,000 to 6,010,066 | 70 | b9072e8f and 47cbe1da | None |
+| 5,300,000 to 5,300,746 | 747 | 22, from 4b24cf72 to 0380ba4c | 5,300,208, a defect of the R24 check; it passes since 3098fc9d |
+| 6,000,000 to 6,000,002, and 6,010,000 to 6,010,107 | 111 | b9072e8f and 47cbe1da | None |
 
 | History | Commit | Besides a fault at the barrier | Result |
 | --- | --- | --- | --- |
 | 4,000,000 | f41ce6f5 | | Passed |
 | 5,000,010 | 3f962b0f | A concurrent campaign, and a rebuilt site | Passed |
 | 5,000,013 | 0ad3c4aa | A supersession and a cancellation, but no reused job | Passed |
+| 5,000,049 | 0380ba4c | A supersession, with 10,792 reused jobs | Passed |
 | 6,010,006 | 47cbe1da | `--mixed-storage`, with three S3 faults | Passed |
