@@ -183,3 +183,17 @@ A tester ran changes through real workers. Eight gave a stale reuse, and nine a 
 | `$FITTER` names a whole program, or `cal_v$V.txt` a number | Both get an alias |
 | A path inside an option, `$(dirname $TOOLS)/share`, or `${TOOLS:-/opt/tools}` where one worker lacks the variable | An option's paths and each path's parent get aliases. Without the variable, files of one base name are compared. Any other path that a job computes from a variable still only warns, like `GAIN=2` itself |
 | `if mkdir lock; then rmdir lock; ...`, and a write whose directory is later removed | Open. A failed creation is a fact, and a successful one is not. Recording the name gives each job that calls `mkdtemp` in a shared directory its own record, and so ends reuse at 10,000 jobs. Recording the parent ends reuse for jobs that write to a pilot's scratch directory |
+
+## Measurements after these fixes
+
+Four cores of a machine with a load average of 55 to 130, which also ran the whole cluster. Runs alternated, and every release verified.
+
+| Work | Earlier build or peer | Now |
+| --- | --- | --- |
+| `cpu_bound --slots 3 --jobs-per-slot 10`, functions, jobs/min | Bare pool: 180, 179, 180 | 168, 170, 169, or 94% |
+| The same, commands | Bare pool: 178, 179, 179. HyperQueue 0.27 from PyPI: 176, 176, 177 | 163, 162, 153, or 91% |
+| `flood-tenth.toml`, s | 8131c54: 70.7, 76.9 | 67.9, 64.4 |
+| `fleet.toml` with 2,000 workers, 75 exposures and jobs of 10 s, s | 8131c54: 176.0, 165.5 | 167.2, 184.5 |
+
+T12 misses 95% here, and was not run on 24 idle cores. Tracing `python -S` takes about 195 stops, and their context switches dominate its profile.
+Two runs each cannot separate the fleets; the registries used 171 and 185 CPU-seconds, against 158 and 147.
