@@ -172,7 +172,7 @@ class SimulatedDisk:
         self.device = Device()
         self.read_faults: list[ReadFault] = []
         self._root = _Directory()
-        self._unsynced_operations: list[_Operation] = []
+        self._set_unsynced_operations([])
         self._free_bytes: int | None = None  # None is unlimited.
 
     def open_file(self, path: str, *, create: bool = False) -> SimulatedFile:
@@ -201,20 +201,24 @@ class SimulatedDisk:
         """Persist the operations in `path`, and the earlier operations on the entries that they change."""
         directory = self._find_directory(path)
         synced: _Entries = {}
-        unsynced = []
-        for operation in reversed(self._unsynced_operations):
+        operations, unsynced = self._unsynced_operations, []
+        directories = {directory}  # Only these can have a further operation to persist.
+        while operations and any(map(self._unsynced_names.get, directories)):
+            operation = operations.pop()
             if any(location[0] is directory or location in synced for location in operation.entries):
                 synced |= operation.entries
+                directories.update(location[0] for location in operation.entries)
+                self._count_operation(operation, -1)
             else:
                 unsynced.append(operation)
-        self._unsynced_operations = unsynced[::-1]
+        operations += reversed(unsynced)
         self.device.queue_sync()
         self.observe_sync(path, [])
 
     def sync_filesystem(self) -> None:
         for _, inode in self._find_directory("").walk_files():
             inode.unsynced_changes = []
-        self._unsynced_operations = []
+        self._set_unsynced_operations([])
         self.sync_directory("")
 
     def rename_file(self, source: str, target: str) -> None:
@@ -285,8 +289,8 @@ class SimulatedDisk:
         """Return whether the file `path` exists and would survive any power loss unchanged."""
         entry = self._root
         for name in path.split("/"):
-            location, entry = (entry, name), entry.entries.get(name)
-            if entry is None or any(location in operation.entries for operation in self._unsynced_operations):
+            directory, entry = entry, entry.entries.get(name)
+            if entry is None or name in self._unsynced_names.get(directory, ()):
                 return False
         return not entry.unsynced_changes
 
@@ -303,7 +307,8 @@ class SimulatedDisk:
     def lose_power(self, random: Random) -> None:
         """Keep, lose or tear each unsynced change. Kill the disk's process first."""
         keep_probability = random.choice((0.0, 0.5, 0.5, 0.9))
-        operations, self._unsynced_operations = self._unsynced_operations, []
+        operations = self._unsynced_operations
+        self._set_unsynced_operations([])
         for operation in reversed(operations):
             _apply_entries(operation.previous_entries)
         lost: _Entries = {}
@@ -321,13 +326,15 @@ class SimulatedDisk:
         state = pickle.dumps(
             (self._root, self._unsynced_operations, self._free_bytes)
         )  # Faster than deepcopy.
-        disk._root, disk._unsynced_operations, disk._free_bytes = pickle.loads(state)
+        disk._root, operations, disk._free_bytes = pickle.loads(state)
+        disk._set_unsynced_operations(operations)
         return disk
 
     def restore(self, snapshot: "SimulatedDisk") -> None:
         """Roll back to `snapshot`, a result of `copy`, which stays reusable."""
         snapshot = snapshot.copy()
-        self._root, self._unsynced_operations = snapshot._root, snapshot._unsynced_operations
+        self._root = snapshot._root
+        self._set_unsynced_operations(snapshot._unsynced_operations)
 
     def wipe(self) -> None:
         self.restore(SimulatedDisk())
@@ -336,6 +343,19 @@ class SimulatedDisk:
         content = self._find_inode(path).content
         for index in range(offset, offset + size):
             content[index] ^= 0xFF
+
+    def _set_unsynced_operations(self, operations: list[_Operation]) -> None:
+        self._unsynced_operations = operations
+        # An index of their entries. Deletions are never synced, so there may be thousands.
+        self._unsynced_names: dict[_Directory, dict[str, int]] = {}
+        for operation in operations:
+            self._count_operation(operation, 1)
+
+    def _count_operation(self, operation: _Operation, change: int) -> None:
+        for directory, name in operation.entries:
+            counts = self._unsynced_names.setdefault(directory, {})
+            if count := counts.pop(name, 0) + change:
+                counts[name] = count
 
     def _find_directory(self, path: str) -> _Directory:
         raise_if_killed()
@@ -359,5 +379,6 @@ class SimulatedDisk:
 
     def _change_entries(self, entries: _Entries) -> None:
         previous_entries = {(directory, name): directory.entries.get(name) for directory, name in entries}
-        self._unsynced_operations.append(_Operation(entries, previous_entries))
+        self._unsynced_operations.append(operation := _Operation(entries, previous_entries))
+        self._count_operation(operation, 1)
         _apply_entries(entries)

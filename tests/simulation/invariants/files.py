@@ -104,9 +104,12 @@ class StoreDisk(SimulatedDisk):
         self._corrupted_paths.add(path)
 
     def observe_sync(self, path: str, data: list[bytes]) -> None:
-        for file in [file for file in self._unsynced_files if self.is_durable(self.paths[file])]:
-            del self._unsynced_files[file]
-            self.loss_times[file] = math.inf
+        for file in list(self._unsynced_files):
+            if self.is_durable(self.paths[file]):
+                del self._unsynced_files[file]
+                self.loss_times[file] = math.inf
+            elif self.loss_times.get(file) == math.inf and self.read_file(self.paths[file]) is None:
+                del self._unsynced_files[file]  # It was durable, was renamed back, and has been deleted.
 
     def remove_file(self, path: str) -> None:
         self._observe_removal(path)
