@@ -29,3 +29,8 @@ The first fix replaced it with one whose disks have their size 2 s before the su
 - With three, accepted borders, mostly other sites' copies, took 1.3 to 1.5 MB at two sites. Refusing such copies delays the checkpoint that frees their owner's space, so all three sites can wait for each other.
 
 Refusing workers' uploads near the limit would pass the first expected failure, but workers with undelivered results get no patch jobs, so the stall would remain. Revoking the latest blocks would end it, and break P1.
+
+## The 800 kB case stopped failing
+
+At 3098fc9d all twelve seeds of its strict expected failure passed. The change that did this was not identified. Seeds 0 and 2, which had stalled, are now regular tests.
+The other two cases of 2.19 still fail.

@@ -148,6 +148,30 @@ The default shard size stays, and `sky.shard_jobs` chooses another.
 Rebalancing by slots, merged packs, the stores' overload control and the new lookup of locations all change costs that grow with machines, and none has run on more than one.
 The two-stage year has not run since its publication was fixed. Both years therefore run once more, with default shards.
 
+**Answer: both publish and verify without intervention, and neither is near its target.** One run each at a69c4d65, on the same 260 machines, through the same three faults.
+
+| Seven stages | c818b31a | a69c4d65 |
+| --- | ---: | ---: |
+| `submit` | 28 s | 28 s |
+| `calibrate` done on half of the machines | 364 s | 285 s |
+| `summarize` done | 397 s | 412 s |
+| The fit, with its inputs | 47 s | 39 s |
+| Last job of the third phase | About 860 s | 867 s |
+| Published (T21: 480 s) | Only after a restart | **910 s** |
+| Verification | 331 s | 347 s |
+| Jobs rebalanced | 731M | 235M |
+| Manifests between sites | 232 GB | 170 GB |
+
+I expected the cheaper exposure stage to end the first phase a minute earlier. Workers' CPU in that stage fell from 33% to 12% of the machines, but they then waited for leases (13%) and inputs (13%):
+`summarize` ran for 112 s after the last `calibrate` job, while Northmoor's last 1.4M jobs took about 90 s to be accepted. The third phase still runs at 1.0 to 1.3M jobs/s, with no single cause above 19%.
+The changes were not timed apart on these machines, whose speed differs from run to run.
+
+Seven elections had no fault. Four came within 3 s, just after `submit`. I did not find their cause.
+
+The two-stage year **published after 356 s** (T2a: 210 s; 673fd7c took 259 s without a killed leader), and verified in 58 s. Publication took 16 to 26 s instead of 275.
+But its jobs ended at about 335 s instead of 264: the steady rate was about 1.5M jobs/s instead of 2.25M. Westhaven ran at half of the others' rate, and 97M jobs were rebalanced besides Northmoor's 64M.
+Two elections followed no fault of their site. One run cannot tell slower machines from slower code, so that fall is unexplained.
+
 ## `release.toml` on 32 idle cores
 
 Three runs at 5eb7b18c took 643.7, 643.2 and 644.2 s, and verified. The bound is 537.8 s, and T20 is 615 s. The policy model had predicted 610 to 617 s.

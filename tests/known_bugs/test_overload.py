@@ -14,7 +14,6 @@ from tests.simulation.test_overload import measure_overload
 from tests.simulation.test_store_space import (
     LimitedDisks,
     build_settings,
-    run_campaign_with_small_disks,
     submit_small_shards,
 )
 
@@ -55,11 +54,3 @@ def test_sites_whose_stores_hold_two_large_shards_finish():
         await cluster.wait_for_acceptance()
 
     run_cluster(run_script, build_settings(seed=370002))
-
-
-@pytest.mark.timeout(1200)
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="2.19: some schedules fill the stores")
-def test_only_site_with_jobs_finishes_with_very_small_disks():
-    """Seeds 2 and 0 stall. The others keep the test failing if an unrelated change alters the schedules."""
-    for seed in (2, 0, 1, *range(3, 12)):
-        run_campaign_with_small_disks(800_000, seed)

@@ -150,6 +150,11 @@ def test_campaign_finishes_with_small_disks(capacity_bytes):
     run_campaign_with_small_disks(capacity_bytes)
 
 
+@pytest.mark.parametrize("seed", [0, 2])
+def test_only_site_with_jobs_finishes_with_very_small_disks(seed):
+    run_campaign_with_small_disks(800_000, seed)
+
+
 def run_campaign_with_small_disks(capacity_bytes, seed=0):
     async def run_script(cluster):
         LimitedDisks(cluster, LYRA, capacity_bytes)
