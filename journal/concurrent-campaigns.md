@@ -35,6 +35,18 @@ With ten simulated sites and twelve campaigns, 14% of all CPU time went to rebui
 Four simulated sites with 120 slots ran 4 s jobs of six campaigns, with shares of 5, 10 and four of 1. The mean number of running jobs was 119 or 120 until the last 20 s, and the work over the slots was 0.87 of the makespan.
 Five seconds after the campaign with 10 arrived, the busy slots were 62, 31, 6, 6, 6 and 7, against 63, 32 and 6.3 each. Two small campaigns moved more jobs between sites than they had: each balances by its own part of a site, which changes with the others.
 
+## T24
+
+`python -m benchmarks.shared_cluster --scale 0.5` at 58d08b3f: ten sites 20 to 340 ms apart, 1,960 slots, twelve campaigns with 103,000 jobs of 4 s, and all four faults. The machine had 32 AMD EPYC cores, which waited 1,581 s for their host.
+
+| Run | Result |
+| --- | --- |
+| The one that was allowed to finish | Bound / makespan 229 / 257 s = 0.89, and all twelve verified. Busy slots were within a fifth of the share in 586 of 603 samples, and 52 of 57 for the worst campaign |
+| Three before it, ended at 220 s because the bound had been guessed as 115 s | The main campaign was 66%, 50% and 37% done at 180, 168 and 199 s, against 62% at 174 s above. Their cores waited 251, 2,947 and 3,694 s for the host; the last two had sites time out |
+| Eight shared cores, 10-slot workers: ten sites, and then six | Neither finished. Leaders lost their quorums; the six sites needed 2,800 CPU-s in 420 s |
+
+A sample is one second, from 10 s after the latest arrival, and compares the campaigns that are under 60% done with each other. The finished run used 12.6 cores, half of them in registries, and rebalanced 484 times. The leaders' cost for each open campaign is the next thing to cut.
+
 ## What campaigns still share
 
 These cost time, and change no result.
