@@ -1,5 +1,6 @@
 """`skyledger run` with a user's pipeline, and its exit codes."""
 
+import contextlib
 import json
 import os
 import signal
@@ -104,8 +105,11 @@ def test_timeout_fails_the_run(tmp_path):
 
 
 def count_lower_priority_processes(session_id: int) -> int:
-    niceness = os.getpriority(os.PRIO_PROCESS, session_id)
-    return sum(os.getpriority(os.PRIO_PROCESS, pid) > niceness for pid in list_session_processes(session_id))
+    niceness, process_count = os.getpriority(os.PRIO_PROCESS, session_id), 0
+    for pid in list_session_processes(session_id):
+        with contextlib.suppress(ProcessLookupError):  # Workers start short-lived processes.
+            process_count += os.getpriority(os.PRIO_PROCESS, pid) > niceness
+    return process_count
 
 
 @pytest.mark.slow
