@@ -89,6 +89,12 @@ in the step to 3 the release's version was forgotten. The manifest's key stays, 
 The golden generator had not been run since version 3, and failed twice at 673fd7c: it wrote results in version 3's layout, and no simulation
 produced a `LedgerDeltaPart`. Both fixes are in the generator; the source that wrote the files is unchanged.
 
+## From b6e99315
+
+Version 6 takes the same step. A cluster that stayed at 5 until `cluster upgrade` would keep the bugs whose fixes need a new field, and the wire
+format changes anyway, because reads of the ledger now carry a position. Unlike last time, plans, rows and releases keep their versions until
+their bytes change: a higher release format only stops earlier builds from verifying it.
+
 ## Lowest dependency versions
 
 | Declared | Failure | Now |

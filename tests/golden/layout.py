@@ -104,7 +104,7 @@ def list_incompatible_lines(released_lines, lines):
     It may also allow any string where only the names of the two first stages were allowed.
     """
     released_lines = {
-        re.sub(r"'image' \| 'patch'|(?<=: )'(image|patch)'", "str", line) for line in released_lines
+        re.sub(r"'image' \| 'patch'|(?<=: )'(image|patch)'(?!>)", "str", line) for line in released_lines
     }
     released_keys = {line.partition(":")[0] for line in released_lines}
     undeclared_fields = {

@@ -45,7 +45,7 @@ def test_size_limit_is_checked_before_the_body_arrives():
 
 def test_header_layout_is_stable():
     prefix = encode_prefix(FrameKind.REQUEST, 2, b"m", 3)
-    assert prefix[: HEADER.size] == bytes.fromhex("534c 05 01 0000000000000002 01 00000003")
+    assert prefix[: HEADER.size] == bytes.fromhex("534c 06 01 0000000000000002 01 00000003")
 
 
 @pytest.mark.parametrize(

@@ -125,7 +125,7 @@ async def test_malformed_frame_closes_only_its_connection(harness, caplog):
     client, _ = await harness.start_processes("a-worker", SERVER)
     for data, reason in (
         (b"GET / HTTP/1.1\r\n\r\n", "magic"),
-        (HEADER.pack(MAGIC, VERSION + 1, FrameKind.PING, 0, 0, 0), "version 6, expected 5"),
+        (HEADER.pack(MAGIC, VERSION + 1, FrameKind.PING, 0, 0, 0), "version 7, expected 6"),
         (HEADER.pack(MAGIC, VERSION, 99, 0, 0, 0), "unknown kind 99"),
         (encode_prefix(FrameKind.REQUEST, 1, b"", MAX_MESSAGE_BYTES + 1), "exceeds the limit"),
         (encode_prefix(FrameKind.REPLY, 1, b"", 0), "unexpected REPLY"),

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sys
+from random import Random
 
 import pytest
 
@@ -16,7 +17,8 @@ from skyledger.system.version import get_max_cluster_version
 from tests.simulation.hosts import Host
 from tests.simulation.loop import get_current_process
 from tests.simulation.scripting import simulate_cluster, start_campaign
-from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN
+from tests.simulation.settings import FURTHER_SITES, LYRA, NORTHMOOR, SITES, WESTHAVEN
+from tests.simulation.test_resizing import grow_registry
 
 OLD_VERSION = get_max_cluster_version()
 NEW_VERSION = OLD_VERSION + 1
@@ -154,6 +156,30 @@ def test_old_builds_of_a_fenced_site_refuse_to_run_until_they_are_replaced():
         cluster.operators[LYRA]._network.validator.update_hello(max_cluster_version=OLD_VERSION)
         with pytest.raises(RpcError, match=f"the caller's build supports versions up to {OLD_VERSION}"):
             await cluster.operators[LYRA].get_status(timeout_s=1)
+
+    with install_old_builds() as builds:
+        run_upgrade()
+
+
+@pytest.mark.slow
+def test_version_is_committed_with_a_grown_registry_and_a_site_that_does_not_vote():
+    @simulate_cluster(policy=Policy(), shares=(1, 1, 1, 1), pipeline={"job_seconds": 0.5})
+    async def run_upgrade(cluster):
+        await start_campaign(cluster)
+        resizing = await grow_registry(cluster, LYRA, Random(0))
+        last_hosts = [resizing.new_hosts[0], cluster.list_hosts(FURTHER_SITES[0], Role.REGISTRY)[0]]
+        await builds.install_build([host for host in cluster.list_hosts() if host not in last_hosts])
+        blockers = "; ".join(f"{host.name} supports versions up to {OLD_VERSION}" for host in last_hosts)
+        with pytest.raises(SkyledgerError, match=f": {blockers}\\."):
+            await upgrade_cluster(cluster)
+        await builds.install_build(last_hosts)
+        assert await upgrade_cluster(cluster) == NEW_VERSION
+        hosts = cluster.list_hosts(role=Role.REGISTRY)
+        await cluster.wait_until(
+            lambda: all(host.node.registry.cluster_version == NEW_VERSION for host in hosts),
+            "every registry has switched",
+        )
+        await cluster.finish_campaign()
 
     with install_old_builds() as builds:
         run_upgrade()

@@ -10,7 +10,6 @@ from skyledger.net.rpc import Identity, Network, RpcError
 from skyledger.protocol.ledger import Decision, Proposal, UpgradeCluster
 from skyledger.protocol.upgrade import GET_MAX_VERSION, UPGRADE_CLUSTER, UpgradeResult
 from skyledger.raft.group import RaftGroup
-from skyledger.system.version import get_max_cluster_version
 
 logger = logging.getLogger(__name__)
 
@@ -27,11 +26,7 @@ class ClusterUpgrader:
         self._machine = machine
 
     def register_handlers(self) -> None:
-        self._network.register_handler(GET_MAX_VERSION, self._get_max_version)
         self._network.register_handler(UPGRADE_CLUSTER, self._upgrade_cluster)
-
-    async def _get_max_version(self, _caller: Identity, _request: None) -> int:
-        return get_max_cluster_version()
 
     async def _upgrade_cluster(self, caller: Identity, version: int) -> UpgradeResult:
         await self._group.confirm_leadership()

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from skyledger.net.rpc import MAX_MESSAGE_BYTES
 
 MAGIC = b"SL"
-VERSION = 5
+VERSION = 6
 HEADER = struct.Struct("!2sBBQBI")  # Magic, version, kind, call id, name size, body size.
 _TIMEOUT = struct.Struct("!f")  # The seconds until a request's deadline, which precede its method's name.
 

@@ -17,6 +17,7 @@ from skyledger.protocol.deployment import GET_INCARNATION
 from skyledger.protocol.leadership import CHECK_ELECTION
 from skyledger.protocol.ledger import Decision
 from skyledger.protocol.operator import GET_NODE_STATUS, GroupStatus, NodeStatus
+from skyledger.protocol.upgrade import GET_MAX_VERSION
 from skyledger.raft.group import RaftGroup, RestartRequiredError, Timing, initialize_group
 from skyledger.registry.compaction import run_compaction
 from skyledger.registry.machine import RegistryMachine
@@ -26,6 +27,7 @@ from skyledger.registry.spool_files import SpoolDirectory
 from skyledger.system.concurrency import preserve_cancellation
 from skyledger.system.disk import Disk
 from skyledger.system.disk_monitor import DiskMonitor
+from skyledger.system.version import get_max_cluster_version
 
 logger = logging.getLogger(__name__)
 
@@ -139,6 +141,7 @@ class RegistryNode:
         network.register_handler(CHECK_ELECTION, self._leadership_monitors[0].check_election)
         network.register_handler(GET_NODE_STATUS, self._get_status)
         network.register_handler(GET_INCARNATION, self._get_incarnation)
+        network.register_handler(GET_MAX_VERSION, self._get_max_version)
 
     async def run(self, report_disk_failure: Callable[[str | None], None]) -> None:
         def propagate_failure() -> None:
@@ -192,6 +195,9 @@ class RegistryNode:
             is_restoring=self._spool.is_restoring(),
             is_rejoining=self._rejoin_monitor.is_rejoining,
         )
+
+    async def _get_max_version(self, _caller: Identity, _request: None) -> int:
+        return get_max_cluster_version()
 
     async def _get_incarnation(self, _caller: Identity, node: str) -> int:
         if node in self.registry.store_incarnations:

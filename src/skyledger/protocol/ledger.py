@@ -247,13 +247,14 @@ class LedgerChanges(Message, frozen=True):
 _REGISTRY = (Role.REGISTRY,)
 PROPOSE_COMMAND = Method("ledger.propose", Proposal, Decision, _REGISTRY, _REGISTRY)
 READ_SEQUENCE = Method("ledger.read_sequence", type(None), int, _REGISTRY, _REGISTRY)
-# From the sites that do not vote (R25). Both fail with REVOKED if the ledger's history lacks the position.
-CONFIRM_POSITION = Method("ledger.confirm_position", HistoryPosition, int, remote_roles=_REGISTRY)
+# R25: both fail with REVOKED if the ledger's history lacks the position.
+CONFIRM_POSITION = Method("ledger.confirm_position", HistoryPosition, int, _REGISTRY, _REGISTRY)
 READ_CHANGES = Method(
     "ledger.read_changes",
     HistoryPosition,
     LedgerChanges,
-    remote_roles=_REGISTRY,
+    _REGISTRY,
+    _REGISTRY,
     is_cancellable=True,
     has_large_reply=True,
 )

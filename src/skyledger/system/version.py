@@ -7,12 +7,12 @@ from skyledger.system.errors import NodeRefusedError
 
 VERSION = "0.1.0"
 # A cluster has this version until its ledger commits a later one. Earlier versions are only read.
-INITIAL_CLUSTER_VERSION = 5
+INITIAL_CLUSTER_VERSION = 6
 
 
 def get_max_cluster_version() -> int:
     """Return the latest version of the entries and snapshots that this build can apply (R14)."""
-    return 5
+    return 6
 
 
 def check_cluster_version(subject: str, version: int) -> None:
