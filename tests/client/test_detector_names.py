@@ -41,7 +41,8 @@ def test_names_select_and_list_their_own_rows(tmp_path, has_corner_table, names,
 
     images = PlanExpander(plan).describe_images(*find_images(plan, "500", None))
     assert (set(images.exposure_id.tolist()), images.detector.tolist()) == ({500}, numbers)
-    listing = list_jobs(plan, select_jobs(plan, JobFilter([("500", None)], patches=[plan.patches[0]]), None))
+    images = select_jobs(plan, JobFilter([("500", None)]), None)
+    listing = list_jobs(plan, images | select_jobs(plan, JobFilter(patches=[plan.patches[0]]), None))
     lines = format_retry({"selection": listing})
     assert [next(lines), next(lines)] == [f"exposure 500 detector {listed}", f"patch {plan.patches[0]}"]
 

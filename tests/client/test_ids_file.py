@@ -1,5 +1,3 @@
-from dataclasses import replace
-
 import pytest
 
 from skyledger.client.ids_file import parse_ids_file, read_ids_file
@@ -13,7 +11,9 @@ CUSTOM_COLUMNS = {"id": "frame", "detector": "chip"}
 
 def parse_text(directory, text, key_columns, plan=None):
     (directory / "ids.csv").write_text(text, encoding="utf-8")
-    return parse_ids_file(read_ids_file(directory / "ids.csv"), plan or build_small_plan(0), key_columns)
+    rows = parse_ids_file(read_ids_file(directory / "ids.csv"), plan or build_small_plan(0), key_columns)
+    exposures = [(name.exposure_id, name.detector) for _, name in rows if name.patch is None]
+    return exposures, [name.patch for _, name in rows if name.patch is not None]
 
 
 @pytest.mark.parametrize(
@@ -22,12 +22,12 @@ def parse_text(directory, text, key_columns, plan=None):
         ("# trailed\n12\n\n13  1 \n", {}),
         ("# bad visit\n12\n13 1\n", {}),
         ('\ufeffBad images\r\nNote;Detector;Exposure_ID\r\n"a, b";;12\r\n;;\r\nc;1;13\r\n', {}),
-        ("id,EXPNUM,CCDNUM\n1,12,\n2,13,1", {}),
+        ("note_id,EXPNUM,CCDNUM,unused\n1,12,,\n2,13,1,", {}),
         ("visit\tdetector\n12\t\n13\t1", {}),
-        ("visit detector\n12\n13 1", {}),
+        ('visit,ccd,comment\n12,,"Trailed.\n14, its repeat, is good"\n13,1,\n', {}),
         ("# detector,visit\n,12\n1,13", {}),
-        ("expnum,Chip,ra\n12,,1\n13,1,0", {"detector": "chip"}),
-        ("visit,frame,ccd,chip\n2,12,0,\n3,13,0,1", CUSTOM_COLUMNS),
+        ("expnum,Chip,Reason\n12,,1\n13,1,0", {"detector": "chip"}),
+        ("frame,chip\n12,\n13,1", CUSTOM_COLUMNS),
         ("exposure_id,detector\n12,\n13,1", CUSTOM_COLUMNS),
     ],
 )
@@ -35,9 +35,13 @@ def test_forms_of_an_id_file_are_equivalent(tmp_path, text, key_columns):
     assert parse_text(tmp_path, text, key_columns) == ([("12", None), ("13", "1")], [])
 
 
-def test_columns_without_detector_names_are_ignored(tmp_path):
-    text = "visit,ra,seeing,note,patch\n12,1,1.7,clouds,\n,,,star,5"
-    assert parse_text(tmp_path, text, {}) == ([("12", None)], [5])
+def test_file_lists_exposures_and_patches(tmp_path):
+    assert parse_text(tmp_path, "visit,note,patch\n12,clouds,\n,star,5", {}) == ([("12", None)], [5])
+
+
+@pytest.mark.parametrize("text", ["12\n#DIV/0!\n", "visit\n12\n#DIV/0!\n"])
+def test_error_value_of_a_spreadsheet_is_not_a_comment(tmp_path, text):
+    assert parse_text(tmp_path, text, {}) == ([("12", None), ("#DIV/0!", None)], [])
 
 
 @pytest.mark.parametrize(
@@ -49,17 +53,17 @@ def test_columns_without_detector_names_are_ignored(tmp_path):
         ("id,exposure\n1,15", {}, "several columns"),
         ("patch\n", {}, "no jobs"),
         ("", {}, "no jobs"),
-        ("expnum,chip\n12,1", {}, "'chip' may hold detectors"),
+        ("expnum,chip\n12,1", {}, "'chip' may restrict"),
         ("visit,chip\n12,1", CUSTOM_COLUMNS, "id column is 'frame'"),
         ("visit,detector,patch\n12,1,5", {}, "line 2"),
-        ("11,0\nvisit,detector\n12,1", {}, "precedes the header"),
-        ("visit flag detector\n12 1", {}, "expected 3 column"),
-        ("visit,sensors\n12,left", {}, "'sensors' may hold detectors"),
-        ("visit,bad\n12,0 1", {}, "'bad' may hold detectors"),
-        ('visit,bad\n12,"[0, 1]"', {}, "'bad' may hold detectors"),
-        ("visit,bad\n12,0-1", {}, "'bad' may hold detectors"),
-        ("visit,bad\n12,det5", {}, "'bad' may hold detectors"),
-        ("visit,note\n12,hot pixels on CCD_05", {}, "'note' may hold detectors"),
+        ("11,0\nvisit,detector\n12,1", {}, "line 1 looks like a row"),
+        ("11\nvisit,detector\n12,1", {}, "line 1"),
+        ("visit flag detector\n12 1", {}, "line 2 has 2 fields"),
+        ("visit,side\n12,left", {}, "'side' may restrict"),
+        ("visit,detector,is_bad\n12,1,False", {}, "'is_bad' may restrict"),
+        ("visit,frame\n2,12", CUSTOM_COLUMNS, "'visit' may restrict"),
+        ("visit,band\n12,g\n,r", {}, "line 3"),
+        ('visit,note\n12,"trailed\n13,clouds\n', {}, "unterminated quote"),
         ("tract,patch\n9813,5", {}, "'tract'"),
         ("# patch_id\n1", {}, "line 1: the comment"),
         ("# healpix\n1", {}, "line 1: the comment"),
@@ -71,7 +75,8 @@ def test_columns_without_detector_names_are_ignored(tmp_path):
         ("# unit,visit\n0,1", {}, "line 1: the comment"),
         ("# visit,flag\n12,1", {}, "line 1: the comment"),
         ("# patch\n# checked\n5", {}, "line 1: the comment"),
-        ("# visit,detector\n12,1\n# detector,visit\n1,0", {}, "line 3: the comment"),
+        ("# visit,detector\n12,1\n# detector,visit\n1,0", {}, "line 3"),
+        ("visit,detector\n12,1\n# chip,visit\n1,0", {}, "line 3: the comment"),
     ],
 )
 def test_invalid_id_file_names_the_cause(tmp_path, text, key_columns, message):
@@ -80,32 +85,10 @@ def test_invalid_id_file_names_the_cause(tmp_path, text, key_columns, message):
 
 
 @pytest.mark.parametrize(
-    ("detector_names", "cells"),
-    [
-        (("R22_S00", "R22_S11"), "R22,S11"),
-        (("R22_S00", "R23_S00"), "r22,clouds"),
-        (("R22_S00", "R22_S11"), "R22_S00 R22_S11,"),
-        (("R22_S00", "R22_S11"), "R22S11,"),
-        (("N4", "S4"), "N,4"),
-    ],
-)
-def test_parts_and_lists_of_detector_names_are_refused(tmp_path, detector_names, cells):
-    plan = build_small_plan(0)
-    plan = replace(plan, camera=replace(plan.camera, detector_names=detector_names))
-    with pytest.raises(InputError, match="'a' may hold detectors"):
-        parse_text(tmp_path, f"visit,a,b\n12,{cells}", {}, plan)
-
-
-@pytest.mark.parametrize(
     "comment", ["# id,detector", "# visit,chip\n# checked", "# columns: visit and detector", "# 11,0"]
 )
 def test_comment_that_agrees_with_the_default_columns_is_ignored(tmp_path, comment):
     assert parse_text(tmp_path, f"{comment}\n12,1", {}) == ([("12", "1")], [])
-
-
-def test_dates_and_decimal_numbers_are_not_detectors(tmp_path):
-    text = "visit,date,details\n12,2025-01-01 01:00:01,seeing 1.7"
-    assert parse_text(tmp_path, text, {}) == ([("12", None)], [])
 
 
 @pytest.mark.parametrize("comment", ["# Bad patches of March", "# PATCH numbers\n# checked"])

@@ -166,7 +166,7 @@ class FakeCampaign:
         reports = {site: AgedReport(SiteReport(site), 0.0) for site in SITES}
         return replace(build_status(Ledger(), campaign, reports, self.site, 0.0), sites=sites)
 
-    async def resolve_campaign(self, campaign):
+    async def resolve_campaign(self, campaign, *, is_irreversible=False):
         return self.spec.name
 
     async def get_outline(self, campaign=None):

@@ -30,7 +30,7 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as JS
 CampaignOption = Annotated[
     str | None,
     typer.Option(
-        "--campaign", help="Campaign name. Default: the latest. Needed to change one of several open ones."
+        "--campaign", help="Campaign name. Default: the open one, or else the latest. Needed among several."
     ),
 ]
 ClusterOption = Annotated[

@@ -64,7 +64,7 @@ def cancel_campaign(
     site: SiteOption = None,
     campaign: CampaignOption = None,
     is_confirmed: Annotated[
-        bool, typer.Option("--yes", help="Cancel the latest campaign without naming it.")
+        bool, typer.Option("--yes", help="Cancel the latest campaign, if no other is open.")
     ] = False,
     reason: ReasonOption = "",
     as_json: JsonOption = False,
@@ -90,7 +90,7 @@ def raise_exclusion_limit(
     """Allow a larger fraction of each stage's jobs to be excluded from the release."""
 
     async def commit_limit(client: OperatorClient) -> Status:
-        name = await client.resolve_campaign(campaign)
+        name = await client.resolve_campaign(campaign, is_irreversible=True)
         await client.commit_action(name, RaiseExclusionLimit(max_excluded_fraction), reason)
         return await client.get_status(name)
 
@@ -108,7 +108,7 @@ def approve_stage(
     """Let later stages read a stage's results. An approval cannot be withdrawn."""
 
     async def commit_approval(client: OperatorClient) -> Status:
-        name = await client.resolve_campaign(campaign)
+        name = await client.resolve_campaign(campaign, is_irreversible=True)
         status = await client.get_status(name)
         if stage in status.stages and status.stages[stage].approval == "approved":
             return status
@@ -169,7 +169,7 @@ def show_audit_log(
 async def cancel_confirmed_campaign(
     client: OperatorClient, campaign: str | None, reason: str, *, is_confirmed: bool
 ) -> Status:
-    name = await client.resolve_campaign(campaign)
+    name = await client.resolve_campaign(campaign, is_irreversible=True)
     status = await client.get_status(name)
     if not (campaign or is_confirmed or status.state in CLOSED_STATES):
         raise InputError(

@@ -35,7 +35,6 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.plans import load_plan
 from skyledger.client.selection import JobFilter, select_jobs
 from skyledger.plan.expansion import PlanExpander
-from skyledger.protocol.operator import describe_ambiguity
 from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
 
@@ -46,7 +45,7 @@ Patches = Annotated[list[int] | None, typer.Option("--patch", help="A patch's HE
 Stages = Annotated[list[str] | None, typer.Option("--stage", help="A stage. Repeatable.")]
 IdsPath = Annotated[
     Path | None,
-    typer.Option("--ids-from", help="A file of exposure ids, with or without detectors, or of patches."),
+    typer.Option("--ids-from", help="A file of exposure ids with optional detectors, or a table of keys."),
 ]
 Causes = Annotated[
     list[str] | None,
@@ -191,8 +190,9 @@ def exclude_jobs(
 
     async def build_answer(client: JobsClient) -> Answer:
         within = await _find_exhausted_jobs(client, causes) if causes or all_failed else None
-        jobs = await _apply_filter(client, job_filter, within)
-        await _check_excluded_stages(client, jobs, is_explicit=bool(stages) or within is not None)
+        resolved = await _resolve_filter(client, job_filter)
+        jobs = await _apply_filter(client, resolved, within)
+        await _check_excluded_stages(client, jobs, is_explicit=not resolved or resolved.names_stages)
         counts = await client.exclude_jobs(jobs, reason, is_dry_run=is_dry_run)
         answer = {**await _describe_dry_run(client, jobs, is_dry_run), **msgspec.structs.asdict(counts)}
         if job_count := counts.done_job_count:
@@ -209,6 +209,7 @@ def exclude_jobs(
         campaign,
         as_json,
         is_write=not is_dry_run,
+        is_irreversible=not is_dry_run,
     )
 
 
@@ -221,11 +222,14 @@ def _run_command(
     as_json: bool,
     *,
     is_write: bool = False,
+    is_irreversible: bool = False,
 ) -> None:
     async def query_cluster(operator: OperatorClient) -> Answer:
-        if is_write and len(names := await operator.confirm_ledger()) > 1 and not campaign:
-            raise InputError(describe_ambiguity(names))
-        client = await JobsClient.connect(operator, campaign)
+        name = campaign
+        if is_write:
+            await operator.confirm_ledger()
+            name = await operator.resolve_campaign(campaign, is_irreversible=is_irreversible)
+        client = await JobsClient.connect(operator, name)
         answer = await build_answer(client)
         return {"campaign": client.campaign.name, **answer, "silent_sites": client.silent_sites}
 
@@ -301,9 +305,15 @@ async def _describe_dry_run(client: JobsClient, jobs: Jobs, is_dry_run: bool) ->
     return {"dry_run": True, "selection": await asyncio.to_thread(list_jobs, plan, jobs)}
 
 
+async def _resolve_filter(client: JobsClient, job_filter: JobFilter) -> JobFilter:
+    if job_filter.ids_file is None:
+        return job_filter
+    plan = await load_plan(client.client, client.campaign)
+    return await asyncio.to_thread(job_filter.resolve_ids_file, plan, client.campaign.key_columns)
+
+
 async def _apply_filter(client: JobsClient, job_filter: JobFilter, within: Jobs | None) -> Jobs:
     if not job_filter:
         return within or {}
     plan = await load_plan(client.client, client.campaign)
-    job_filter = await asyncio.to_thread(job_filter.resolve_ids_file, plan, client.campaign.key_columns)
-    return await asyncio.to_thread(select_jobs, plan, job_filter, within)
+    return await asyncio.to_thread(select_jobs, plan, await _resolve_filter(client, job_filter), within)

@@ -75,12 +75,20 @@ def _select_superseded(
             f"--supersede would close {open_names[0]!r}, and not the later campaign {names[-1]!r}; "
             f"confirm with --campaign {open_names[0]}, or omit --supersede"
         )
+    if open_names and config.reuse_from and not _find_open_relative(campaigns, config):
+        raise InputError(
+            f"--supersede would close {open_names[0]!r}, which is unrelated to reuse_from = "
+            f"{config.reuse_from!r}; confirm with --campaign {open_names[0]}, or omit --supersede"
+        )
     return next(iter(open_names), None)
 
 
 async def find_open_relative(client: OperatorClient, config: CampaignConfig) -> str | None:
     """Return the campaign that `config` has to supersede, because both have an ancestor in common (R26)."""
-    campaigns = {item.name: item for item in await client.list_campaigns()}
+    return _find_open_relative({item.name: item for item in await client.list_campaigns()}, config)
+
+
+def _find_open_relative(campaigns: Mapping[str, CampaignListing], config: CampaignConfig) -> str | None:
     parent = campaigns.get(config.reuse_from or "")
     ancestors = {parent.name, *parent.sources} if parent else set()
     for name, item in campaigns.items():

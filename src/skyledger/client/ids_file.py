@@ -2,19 +2,21 @@
 
 import csv
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from skyledger.client.lookup import find_detector, find_exposure, is_patch
+from skyledger.client.lookup import JobName, find_exposure, is_patch
 from skyledger.plan.plan import Plan
 from skyledger.plan.tables.selection import COLUMN_NAMES
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import normalize_name
+from skyledger.tables.reader import read_table
 
-_SELECTING_KEYS = ("id", "detector", "patch")
+_SELECTING_KEYS = ("id", "detector", "patch", "band", "stage")
+_NOTE_PREFIXES = ("note", "comment", "reason", "remark")  # Of the columns that select nothing.
 _CANONICAL_NAMES = {"id": "exposure_id", "detector": "detector"}  # As in the commands' own output.
-_DEFAULT_KEYS = {"patch": "patch"} | {
+_DEFAULT_KEYS = {"patch": "patch", "stage": "stage"} | {
     normalize_name(name): key
     for key, groups in COLUMN_NAMES.items()
     for names in groups
@@ -29,7 +31,7 @@ _NAME_PATTERNS = {
     "id": re.compile(r"^(id|visit|exposure|exp|frame)s?$"),
     "patch": re.compile(r"^patch(es|ids?|num(ber)?s?|no|index)?$|^healpix"),
 }
-_LABELLED_DETECTOR = re.compile(r"(det(ector)?|ccd|chip|sensor|sca|hdu|ext)[\W_]*\d+", re.IGNORECASE)
+_COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?])")  # A spreadsheet's error value takes the place of an id.
 
 
 class _Row(NamedTuple):
@@ -43,50 +45,63 @@ class IdsFile(NamedTuple):
     rows: list[_Row]
 
 
+class ListedJobs(NamedTuple):
+    location: str
+    name: JobName  # With an exposure id or a patch.
+
+
 def read_ids_file(path: Path) -> IdsFile:
+    rows = []
     try:
-        lines = enumerate(path.read_text(encoding="utf-8-sig").splitlines(), 1)
-        rows = [_Row(number, _split_line(line.lstrip("#")), line.startswith("#")) for number, line in lines]
+        for number, line in enumerate(path.read_text(encoding="utf-8-sig").split("\n"), 1):
+            is_comment = bool(_COMMENT.match(line))
+            rows.append(_Row(number, _split_line(line.lstrip("#") if is_comment else line), is_comment))
     except (OSError, UnicodeError, csv.Error) as error:
         raise InputError(f"cannot read {path}: {error}") from error
     return IdsFile(path, [row for row in rows if any(row.cells)])
 
 
-def parse_ids_file(
-    file: IdsFile, plan: Plan, key_columns: Mapping[str, str] | None
-) -> tuple[list[tuple[str, str | None]], list[int]]:
-    """Return the exposure ids, each with one detector or None, and the patches."""
+def parse_ids_file(file: IdsFile, plan: Plan, key_columns: Mapping[str, str] | None) -> list[ListedJobs]:
+    """A file with a header is a table. Any other has an exposure id and an optional detector in each line."""
     if key_columns is None:  # The campaign's table may have had any names.
         key_columns = _CANONICAL_NAMES
-    header = _find_header(file, key_columns)
-    rows = [row for row in file.rows if not row.is_comment]
-    keys = ["id", "detector"]
-    if header:
-        for row in rows:
-            if row.line_number < header.line_number and _is_data_row(row, plan):
-                raise InputError(
-                    f"{file.path}, line {row.line_number}: {row.cells} precedes the header in line "
-                    f"{header.line_number}; move it below, or start it with #"
-                )
-        rows = [row for row in rows if row.line_number > header.line_number]
-        keys = _parse_header(header.cells, key_columns)
-        _check_header(file.path, header.cells, keys, key_columns)
-        if "id" in keys and "detector" not in keys:
-            _check_unknown_columns(file.path, header.cells, keys, rows, plan)
+    keys, rows = ["id", "detector"], [row for row in file.rows if not row.is_comment]
+    if header := _find_header(file, key_columns):
+        keys, rows = _read_table_rows(file, plan, key_columns)
     if not rows:
         raise InputError(f"{file.path} lists no jobs")
     _check_comments(file, header, keys, plan, key_columns)
-    exposures, patches = [], []
-    for row in rows:
-        try:
-            values = _select_values(row.cells, keys)
-            if "patch" in values:
-                patches.append(int(values["patch"]))
-            else:
-                exposures.append((values["id"], values.get("detector")))
-        except ValueError as error:
-            raise InputError(f"{file.path}, line {row.line_number}: got {row.cells}; {error}") from None
-    return exposures, patches
+    return [_parse_row(f"{file.path}, line {row.line_number}", row.cells, keys) for row in rows]
+
+
+def _read_table_rows(
+    file: IdsFile, plan: Plan, key_columns: Mapping[str, str]
+) -> tuple[list[str], list[_Row]]:
+    """Return each column's key, and the rows."""
+    table = read_table(file.path, [*_DEFAULT_KEYS, *key_columns.values()], read_all=True)
+    if not table.delimiter:
+        raise InputError(f"{file.path}: expected a list of ids or delimited text; save it as CSV")
+    names = [column.name for column in table.columns]
+    keys = _parse_header(names, key_columns)
+    _check_header(file.path, names, keys, key_columns)
+    for column, key in zip(table.columns, keys, strict=True):
+        is_note = normalize_name(column.name).startswith(_NOTE_PREFIXES)
+        if key not in _SELECTING_KEYS and not is_note and any(column.values):
+            raise InputError(
+                f"{file.path}: column {column.name!r} may restrict the selection, but is not an exposure id, "
+                "`detector`, `patch`, `band` or `stage`; rename it to one of those, remove it, or start its "
+                "name with `note`"
+            )
+    records = zip(table.line_numbers, *(column.values for column in table.columns), strict=True)
+    rows = [_Row(line_number, cells, is_comment=False) for line_number, *cells in records]
+    first_line_number = rows[0].line_number if rows else 0
+    for row in file.rows:
+        if row.line_number < first_line_number and not row.is_comment and _is_data_row(row, plan):
+            raise InputError(
+                f"{file.path}, line {row.line_number}: {row.cells} precedes the header; "
+                "move it below, or start it with #"
+            )
+    return keys, rows
 
 
 def _find_header(file: IdsFile, key_columns: Mapping[str, str]) -> _Row | None:
@@ -132,42 +147,6 @@ def _check_header(path: Path, names: list[str], keys: list[str], key_columns: Ma
             )
 
 
-def _check_unknown_columns(
-    path: Path, names: list[str], keys: list[str], rows: list[_Row], plan: Plan
-) -> None:
-    """Without a detector column, each row selects a whole exposure."""
-    # A part of a name, such as the raft in "R22_S11", selects a subset of the detectors.
-    name_parts = {
-        normalize_name(part)
-        for name in plan.camera.detector_names
-        for part in (name, *re.split(r"[\W_]+", name))
-        if any(map(str.isalpha, part))
-    }
-    for index, key in enumerate(keys):
-        cells = {cell for row in rows for cell in row.cells[index : index + 1] if cell}
-        if key or not cells:
-            continue
-        tokens = cells.union(*map(_split_tokens, cells))
-        joined_cells = {"".join(row.cells[index : index + 2]) for row in rows}
-        if (
-            _guess_key(names[index], {}) == "detector"
-            or not name_parts.isdisjoint(map(normalize_name, tokens | joined_cells))
-            or _has_match(find_detector, plan, tokens)
-            or any(map(_LABELLED_DETECTOR.fullmatch, tokens))
-        ):
-            raise InputError(
-                f"{path}: column {names[index]!r} may hold detectors; list one in each row of a column "
-                "`detector` to select those images, or remove the column to select whole exposures"
-            )
-
-
-def _split_tokens(cell: str) -> list[str]:
-    """Split lists, and ranges such as "1-3", but not decimal numbers, dates or times."""
-    tokens = [token.strip(".:") for token in re.findall(r"[\w.:-]+", cell)]
-    ranges = (re.fullmatch(r"(\w+)(?:-|:|\.\.)(\w+)", token) for token in tokens)
-    return tokens + [bound for match in ranges if match for bound in match.groups()]
-
-
 def _guess_key(name: str, key_columns: Mapping[str, str]) -> str:
     """Return the key that a column called `name` may have, or ""."""
     matching_keys = (key for key, pattern in _NAME_PATTERNS.items() if pattern.search(normalize_name(name)))
@@ -180,9 +159,7 @@ def _check_comments(
     """Refuse a comment that may be a header with other columns than `keys`."""
     second_cells = {"".join(row.cells[1:2]) for row in file.rows if not row.is_comment}
     has_unnamed_pairs = header is None and all(second_cells)
-    may_be_swapped = has_unnamed_pairs and all(
-        _has_match(find_exposure, plan, [cell]) for cell in second_cells
-    )
+    may_be_swapped = has_unnamed_pairs and all(_has_exposure(plan, [cell]) for cell in second_cells)
     may_be_patches = header is None and all(
         any(cell.isdecimal() and is_patch(plan, int(cell)) for cell in row.cells)
         for row in file.rows
@@ -206,27 +183,29 @@ def _check_comments(
             )
 
 
-def _select_values(cells: list[str], keys: list[str]) -> dict[str, str]:
-    """Return the non-empty cells that select jobs, by key. Raise `ValueError` if they are ambiguous."""
-    # A short row may lack any of its cells, unless the header has no other optional column.
-    may_be_shifted = len(keys) > 2 and not set(keys[1:]).isdisjoint(_SELECTING_KEYS)
-    if any(cells[len(keys) :]) or (len(cells) < len(keys) and may_be_shifted):
-        raise ValueError(f"expected {len(keys)} column(s)")
-    values = {key: cell for key, cell in zip(keys, cells, strict=False) if cell and key in _SELECTING_KEYS}
-    if values.keys() not in ({"id"}, {"id", "detector"}, {"patch"}):
-        raise ValueError("expected either an exposure id with an optional detector, or a patch")
-    return values
+def _parse_row(location: str, cells: list[str], keys: list[str]) -> ListedJobs:
+    if any(cells[len(keys) :]):
+        raise InputError(f"{location}: got {cells}; expected {len(keys)} column(s)")
+    values = {key: cell for key, cell in zip(keys, cells, strict=False) if cell}
+    exposure_id, patch = values.get("id"), values.get("patch")
+    if (exposure_id is None) == (patch is None) or not (patch is None or patch.isdecimal()):
+        raise InputError(f"{location}: got {cells}; expected either an exposure id or a patch's index")
+    patch_index = None if patch is None else int(patch)
+    return ListedJobs(
+        location,
+        JobName(values.get("stage"), exposure_id, values.get("detector"), patch_index, values.get("band")),
+    )
 
 
 def _is_data_row(row: _Row, plan: Plan) -> bool:
     """Distinguish a row of ids from a title."""
-    return row.cells[0].isdigit() or _has_match(find_exposure, plan, row.cells)
+    return row.cells[0].isdigit() or _has_exposure(plan, row.cells)
 
 
-def _has_match(find_value: Callable[[Plan, str], object], plan: Plan, values: Iterable[str]) -> bool:
+def _has_exposure(plan: Plan, values: Iterable[str]) -> bool:
     for value in filter(None, values):
         try:
-            find_value(plan, value)
+            find_exposure(plan, value)
         except InputError:
             continue
         return True

@@ -170,19 +170,31 @@ class OperatorClient:
         """Call `confirm_ledger` first."""
         return derive_record_key(self._network.validator.hello.cluster_id)
 
-    async def resolve_campaign(self, campaign: str | None) -> str:
-        """Return `campaign`, or else the only open or the latest. A command uses that in all its requests."""
+    async def resolve_campaign(self, campaign: str | None, *, is_irreversible: bool = False) -> str:
+        """Return `campaign`, or else the only open or the latest. A command uses that in all its requests.
+
+        With `is_irreversible`, raise `InputError` if those two differ.
+        """
+        if campaign:
+            return campaign
         try:
-            names = [campaign] if campaign else await self.confirm_ledger()
+            names = await self.confirm_ledger()
         except RpcError as error:
             if error.code != ErrorCode.UNAVAILABLE:
                 raise
             raise RpcError(error.code, f"{error}, so it cannot choose a default for --campaign") from error
         if len(names) > 1:
             raise InputError(operator.describe_ambiguity(names))
-        if names:
-            return names[0]
-        raise UnknownCampaignError(ErrorCode.NOT_FOUND, "no campaign exists yet")
+        if not names:
+            raise UnknownCampaignError(ErrorCode.NOT_FOUND, "no campaign exists yet")
+        if is_irreversible:
+            *earlier, latest = await self.list_campaigns()
+            if any(item.name == names[0] and item.state not in operator.CLOSED_STATES for item in earlier):
+                raise InputError(
+                    f"campaign {names[0]} is open, but the latest is {latest.name}, which is {latest.state}; "
+                    "this command cannot be undone, so pass --campaign"
+                )
+        return names[0]
 
     async def submit_campaign(
         self, config: CampaignConfig, plan: "Plan", ancestry: "Ancestry | None" = None

@@ -10,6 +10,7 @@ from pyroaring import BitMap
 
 from skyledger.client.ids_file import IdsFile, parse_ids_file
 from skyledger.client.lookup import (
+    JobName,
     describe_key_options,
     find_detector,
     find_exposure,
@@ -32,10 +33,7 @@ _MAX_LOCATED_IMAGES = 100_000  # A larger selection is tested against the failed
 
 @dataclass
 class JobFilter:
-    """Matches the jobs of `patches`, and those that satisfy every one of the other criteria that is given.
-
-    `bands` also restricts the patch-band jobs of `patches`. `stages` alone matches all their jobs.
-    """
+    """Matches the jobs that satisfy every criterion that is given, so a further one never adds a job."""
 
     exposures: list[tuple[str, str | None]] = field(default_factory=list)  # With one detector, or all.
     detectors: Sequence[str] = ()
@@ -43,59 +41,116 @@ class JobFilter:
     patches: list[int] = field(default_factory=list)
     ids_file: IdsFile | None = None
     stages: Sequence[str] = ()  # Empty means all.
+    listed: Sequence["JobFilter"] = ()  # The rows of `ids_file`. A job must match one of these too.
 
     def __bool__(self) -> bool:
-        return bool(self.patches or self.ids_file or self.stages) or self.has_image_criteria
+        return bool(self.key_columns or self.ids_file or self.listed or self.stages)
 
     @property
-    def has_image_criteria(self) -> bool:
-        return bool(self.exposures or self.detectors or self.bands)
+    def key_columns(self) -> set[str]:
+        """The keys that a stage needs, since no criterion is ever ignored."""
+        criteria = {
+            "exposure_id": self.exposures,
+            "detector": self.detectors or any(item is not None for _, item in self.exposures),
+            "patch": self.patches,
+            "band": self.bands,
+        }
+        return {name for name, values in criteria.items() if values}
 
-    def applies_to(self, dimension: Dimension) -> bool:
-        """Return whether the criteria can select a job of `dimension`."""
-        if not (self.patches or self.has_image_criteria):
-            return True
-        has_detectors = bool(self.detectors) or any(item is not None for _, item in self.exposures)
-        return {
-            Dimension.DETECTOR: self.has_image_criteria,
-            Dimension.EXPOSURE: self.has_image_criteria and not has_detectors,
-            Dimension.SURVEY: False,
-            Dimension.PATCH_BAND: bool(self.patches) or not (self.exposures or self.detectors),
-            Dimension.PATCH: bool(self.patches),
-        }[dimension]
+    @property
+    def names_stages(self) -> bool:
+        return bool(self.stages or (self.listed and all(item.stages for item in self.listed)))
 
-    def list_stages(self, graph: BlockGraph) -> list[Stage]:
-        """Return the stages of which it can select a job. Raises `InputError` for any other of `stages`."""
+    def list_stages(self, graph: BlockGraph, candidates: Sequence[Stage] = ()) -> list[Stage]:
+        """Return the stages to search, by default of all. Raises `InputError` if the keys do not fit."""
+        candidates = candidates or graph.stages
         named = [find_stage(graph, name) for name in dict.fromkeys(self.stages)]
-        for stage in named:
-            if not self.applies_to(stage.dimension):
-                raise InputError(
-                    f"the options select no job of stage {stage.name}, which has the dimension "
-                    f"{stage.dimension} and takes {describe_key_options(stage.dimension)}"
-                )
-        return named or [stage for stage in graph.stages if self.applies_to(stage.dimension)]
+        if others := [stage.name for stage in named if stage not in candidates]:
+            raise InputError(f"the options select no job of stage {others[0]}")
+        stages = [stage for stage in named or candidates if self.key_columns <= _get_selectable_keys(stage)]
+        if not stages or len(stages) < len(named):
+            usages = (
+                f"stage {stage.name}, which takes {describe_key_options(stage.dimension)}"
+                for stage in named or candidates
+                if stage not in stages
+            )
+            keys = " and ".join(sorted(self.key_columns))
+            raise InputError(f"the keys {keys} select no job of {', or '.join(usages)}")
+        return stages
 
     def resolve_ids_file(self, plan: Plan, key_columns: Mapping[str, str] | None) -> Self:
-        """Return the filter with the rows of `ids_file` in `exposures` and `patches`."""
+        """Return the filter with the rows of `ids_file` in `listed`, grouped by their other keys."""
         if self.ids_file is None:
             return self
-        exposures, patches = parse_ids_file(self.ids_file, plan, key_columns)
-        return replace(
-            self, exposures=self.exposures + exposures, patches=self.patches + patches, ids_file=None
-        )
+        expander, stages = PlanExpander(plan), self.list_stages(plan.graph)
+        groups: dict[tuple[str | None, str | None, frozenset[str]], JobFilter] = {}
+        for location, name in parse_ids_file(self.ids_file, plan, key_columns):
+            row = _build_row_filter(name)
+            try:
+                _check_row(expander, row, row.list_stages(plan.graph, stages)[0])
+            except InputError as error:
+                raise InputError(f"{location}: {error}") from None
+            group = groups.setdefault((name.stage, name.band, frozenset(name.key_columns)), row)
+            if group is not row:
+                group.exposures += row.exposures
+                group.patches += row.patches
+        return replace(self, listed=list(groups.values()), ids_file=None)
+
+
+def _get_selectable_keys(stage: Stage) -> set[str]:
+    """An exposure has one band."""
+    columns = set(stage.dimension.key_columns)
+    return columns | {"band"} if "exposure_id" in columns else columns
+
+
+def _build_row_filter(name: JobName) -> JobFilter:
+    row = JobFilter(bands=[name.band] if name.band else (), stages=[name.stage] if name.stage else ())
+    if name.patch is not None:
+        return replace(row, patches=[name.patch], detectors=[str(name.detector)] if name.detector else ())
+    return replace(row, exposures=[(str(name.exposure_id), str(name.detector) if name.detector else None)])
+
+
+def _check_row(expander: PlanExpander, row: JobFilter, stage: Stage) -> None:
+    """Raise `InputError` if `row` names no job of `stage`, which would otherwise go unnoticed."""
+    plan = expander.plan
+    for patch in row.patches:
+        if not find_patch_jobs(expander, stage, patch, row.bands):
+            raise InputError(f"patch {patch} has no image of band {row.bands[0]!r}")
+    for exposure_id, detector in row.exposures:
+        indexes, _ = find_images(plan, exposure_id, detector)
+        if row.bands and not match_bands(plan, row.bands)[plan.exposures.band_codes[indexes]].any():
+            raise InputError(f"exposure {exposure_id} does not have band {row.bands[0]!r}")
 
 
 def select_jobs(plan: Plan, job_filter: JobFilter, within: Mapping[int, BitMap] | None) -> dict[int, BitMap]:
     """Return the matching jobs by block. With `within`, only those jobs' blocks are searched."""
-    expander, graph = PlanExpander(plan), plan.graph
+    if not job_filter:
+        return {}
+    expander, stages = PlanExpander(plan), job_filter.list_stages(plan.graph)
+    if job_filter.listed:
+        listed: defaultdict[int, BitMap] = defaultdict(BitMap)
+        for group in job_filter.listed:
+            group_stages = group.list_stages(plan.graph, stages)
+            for block, jobs in _select_from_stages(expander, group, group_stages, within).items():
+                listed[block] |= jobs
+        if within is None:
+            _check_job_count(sum(map(len, listed.values())))
+        within = listed
+    return _select_from_stages(expander, job_filter, stages, within)
+
+
+def _select_from_stages(
+    expander: PlanExpander, job_filter: JobFilter, stages: list[Stage], within: Mapping[int, BitMap] | None
+) -> dict[int, BitMap]:
+    plan, graph = expander.plan, expander.plan.graph
     selected: dict[int, BitMap] = {}
-    for stage in job_filter.list_stages(graph) if job_filter else ():
+    for stage in stages:
         blocks = [block for block in graph.stage_blocks[stage.name] if within is None or block in within]
-        if stage.dimension.has_patch and job_filter.patches:
+        if job_filter.patches:
             for patch in job_filter.patches:
                 for block, job in find_patch_jobs(expander, stage, patch, job_filter.bands):
                     selected.setdefault(block, BitMap()).add(job)
-        elif not job_filter.has_image_criteria:
+        elif not job_filter.key_columns:
             if within is None:
                 _check_job_count(graph.stage_job_counts[stage.name])
             selected |= {block: BitMap(range(graph.job_counts[block])) for block in blocks}

@@ -10,10 +10,12 @@ from skyledger.release import layout
 from skyledger.system.errors import ReleaseRefusedError
 
 
-async def resolve_release_campaign(client: OperatorClient, campaign: str | None) -> str:
+async def resolve_release_campaign(
+    client: OperatorClient, campaign: str | None, *, is_check_only: bool = False
+) -> str:
     """Return `campaign`, or else the latest. Raise `ReleaseRefusedError` if the site cannot know that one."""
     try:
-        return await client.resolve_campaign(campaign)
+        return await client.resolve_campaign(campaign, is_irreversible=not is_check_only)
     except RpcError as error:
         if error.code != ErrorCode.UNAVAILABLE:
             raise
@@ -25,7 +27,7 @@ async def check_release(
     client: OperatorClient, campaign: str | None = None, *, waivers: Waivers = NO_WAIVERS
 ) -> tuple[str, dict[str, RowAccount]]:
     """Return the campaign's name and row accounts, or raise `ReleaseRefusedError` if publication would."""
-    name = await resolve_release_campaign(client, campaign)
+    name = await resolve_release_campaign(client, campaign, is_check_only=True)
     reply = await _request_release(client, name, is_check_only=True, waivers=waivers)
     release = (await client.get_records(name)).release if not reply.row_accounts else None
     return name, await read_row_accounts(client, release) if release else reply.row_accounts
