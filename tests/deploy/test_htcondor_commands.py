@@ -48,6 +48,23 @@ def test_marker_sends_sigterm_to_the_worker_of_its_job(tmp_path, monkeypatch):
     assert subprocess.run(["sh", script, "7"]).returncode == -15
 
 
+def test_variables_reach_the_worker_and_not_the_queue(tmp_path, monkeypatch):
+    secret = "a 'secret'\n$(of) the storage"
+    variables = {"PATH": f"{tmp_path}:/usr/bin:/bin", "AWS_SECRET_ACCESS_KEY": secret, "TMP": "/submitter"}
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    (stub := tmp_path / "condor_submit").write_text(f"#!/bin/sh\ncat > {tmp_path}/submitted; echo 7.0 - 7.0")
+    stub.chmod(0o755)
+    command = ["sh", "-c", 'printf "%s|" "$PATH" "$AWS_SECRET_ACCESS_KEY" "$TMP" > seen; kill 0']
+    create_queue(tmp_path, command=command).submit_pilot()
+    assert "getenv = false\n" in (tmp_path / "submitted").read_text()
+    modes = [path.stat().st_mode & 0o777 for path in tmp_path.iterdir() if "the storage" in path.read_text()]
+    assert modes == [0o600]
+    [script] = tmp_path.glob(".pilot-*.sh")
+    subprocess.run(["/bin/sh", script, "7"], env={"TMP": "/scratch"}, cwd=tmp_path, start_new_session=True)
+    assert (tmp_path / "seen").read_text() == f"{variables['PATH']}|{secret}|/scratch|"
+
+
 @pytest.mark.parametrize("option", ["-queue", "queue 5", "a=1\nqueue 5", "a=1\\"])
 def test_option_that_is_no_assignment_is_refused(tmp_path, option):
     with pytest.raises(InputError, match="KEY=VALUE"):

@@ -2,9 +2,12 @@
 
 import getpass
 import hashlib
+import os
 import re
 import shlex
+import tempfile
 from pathlib import Path
+from urllib.parse import quote
 
 from skyledger.deploy.batch import (
     WORKER_MEMORY_GB,
@@ -27,6 +30,9 @@ _DRAIN_WATCHER = """(deadline=$(($(date +%s) + {uptime_s}))
 """
 
 _SUBMIT_COMMAND = re.compile(r"\+?[A-Za-z_][\w.]*\s*=.*(?<!\\)")
+_GETENV_COMMAND = re.compile(r"getenv\s*=", re.IGNORECASE)
+_SHELL_NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]*")
+_DEFAULTED_VARIABLES = ("PATH", "HOME")  # A shell or HTCondor supplies these to a job that has none.
 _SUBMISSION_LINE = re.compile(r"^(\d+)\.0 - \1\.0$", re.MULTILINE)
 _ATTRIBUTES = (
     "ClusterId",
@@ -81,7 +87,7 @@ class HTCondorQueue:
         settings = self._settings
         log_name = f"{settings.site}-pilot-$(ClusterId).log"
         lines = [
-            "getenv = true",
+            "getenv = false",  # Every user of the pool can read a job's ClassAd.
             "should_transfer_files = NO",
             f"output = {log_name}",
             f"error = {log_name}",
@@ -109,13 +115,32 @@ class HTCondorQueue:
             marker_directory=shlex.quote(str(self._markers.directory)),
         )
         limits = f"--cores={settings.requested_core_count}", f"--memory-gb={self._memory_gb}"
-        script = (watcher + settings.format_worker_command("$1", "$(uname -n)", *limits)).encode()
+        command = settings.format_worker_command("$1", "$(uname -n)", *limits)
+        if not any(map(_GETENV_COMMAND.match, settings.submit_options)):
+            watcher = f". {shlex.quote(str(self._write_environment()))}\n{watcher}"
+        script = (watcher + command).encode()
         path = settings.log_directory / f".pilot-{hashlib.sha256(script).hexdigest()[:16]}.sh"
         try:
             if not (path.exists() and path.read_bytes() == script):
                 path.write_bytes(script)
         except OSError as error:
             raise BatchError(f"cannot write the pilots' script: {error}") from error
+        return path
+
+    def _write_environment(self) -> Path:
+        """Only the owner can read it. What HTCondor or the user's `environment` command sets has priority."""
+        settings, lines = self._settings, []
+        for name in filter(_SHELL_NAME.fullmatch, os.environ):
+            is_overridden = any(re.search(rf"\b{name}=", option) for option in settings.submit_options)
+            guard = "" if name in _DEFAULTED_VARIABLES and not is_overridden else f'[ "${{{name}+set}}" ] || '
+            lines.append(f"{guard}export {name}={shlex.quote(os.environ[name])}\n")
+        path = settings.log_directory / f".skyledger-environment-{quote(settings.job_name, safe='')}"
+        try:
+            with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as file:
+                file.write(os.fsencode("".join(lines)))
+            os.replace(file.name, path)
+        except OSError as error:
+            raise BatchError(f"cannot write the pilots' environment: {error}") from error
         return path
 
 

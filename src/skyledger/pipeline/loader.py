@@ -15,7 +15,7 @@ from typing import Any
 from skyledger.config.command import expand_placeholders, qualify_program
 from skyledger.pipeline.own_files import OwnFiles
 from skyledger.pipeline.packages import find_installed_packages
-from skyledger.pipeline.submission import decode_submission
+from skyledger.pipeline.submission import decode_submission, has_narrow_concealment
 from skyledger.pipeline.versions import verify_code
 from skyledger.software.context import Context, build_roots
 from skyledger.software.digests import FileHasher
@@ -98,7 +98,7 @@ def build_stage_context(
     spec: PipelineSpec, stage_name: str, directory: Path | None, variables: Mapping[str, str], key: bytes
 ) -> Context:
     """Blocks, and imports nothing. `variables` are a job's. Raises `InputError` for a bad lock file."""
-    stage = spec.stages[stage_name]
+    stage, submission = spec.stages[stage_name], decode_submission(spec)
     return Context(
         build_roots(directory, variables, find_installed_packages(spec, directory)),
         variables,
@@ -106,7 +106,8 @@ def build_stage_context(
         tuple(name for name in stage.unchecked_inputs if not name.startswith("row.")),
         stage.environment and _identify_environment(stage.environment, directory),
         stage.variables or (),
-        decode_submission(spec).concealed_digests,
+        submission.concealed_digests,
+        has_narrow_concealment(submission),
     )
 
 

@@ -91,6 +91,11 @@ class OwnFiles:
                 self._results[record.digest] = self._format_problem(self._compare_facts(record))
             return self._results[record.digest]
 
+    def is_submitted(self, recorded_name: str) -> bool:
+        """Whether `submit`'s record has this file, or a file in this directory."""
+        name = self._find_submitted_name(recorded_name) if is_own_name(recorded_name) else ""
+        return name in self._digests or name in self._entries
+
     def remove_stale_bytecode(self) -> None:
         """Python compares whole seconds, so it would use old bytecode after a quick edit of equal size."""
         for name in self._digests:

@@ -34,6 +34,7 @@ MAX_ENTRY_COUNT = 5_000  # The record is part of the plan, and of each worker's 
 MAX_FILE_BYTES = 64 << 20
 MAX_TOTAL_BYTES = 1 << 30
 OMITTED_ASPECT = "omitted"
+_WIDE_CONCEALMENT_KEY = ("concealed", "files that are not world-readable")  # See `is_private_file`.
 OVER_LIMIT = "over the limit"
 PRIVATE = "private"  # It may hold a password, and there was no key to conceal its digest.
 # A directory with one of these is a run's output, a registry's state or an environment.
@@ -56,7 +57,12 @@ def record_submitted_files(
     """Blocks. Return `PipelineSpec.submitted_files`. `code_paths` are those that `code_digest` covers."""
     if all(stage.is_builtin for stage in spec.stages.values()):
         return b""
-    return Record(_SubmissionWalk(spec, directory, code_paths, key).collect_facts()).encode()
+    facts = _SubmissionWalk(spec, directory, code_paths, key).collect_facts()
+    return Record(facts | ({_WIDE_CONCEALMENT_KEY: ""} if key else {})).encode()
+
+
+def has_narrow_concealment(submission: Record) -> bool:
+    return _WIDE_CONCEALMENT_KEY not in submission.facts
 
 
 def decode_submission(spec: PipelineSpec) -> Record:
@@ -179,7 +185,7 @@ class _SubmissionWalk(_DirectoryWalk):
     def _add_file(self, name: str, path: Path, status: os.stat_result) -> str | None:
         if name.endswith(_LOG_SUFFIXES) and (not self._is_exhaustive or _is_node_log(path)):
             return "a log"
-        is_private = is_private_file(status) and path not in self._code_paths
+        is_private = is_private_file(status, is_narrow=not self._key) and path not in self._code_paths
         if is_private and not self._key:
             return PRIVATE
         max_size = min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count)

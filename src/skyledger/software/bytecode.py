@@ -75,4 +75,4 @@ class BytecodeRule:
             collector.note_change(source_path)
         may_be_stale = flags != _CHECKED_HASH_FLAGS if flags else changed_at_ns >= written_at_ns
         if may_be_stale:
-            collector.add_bytecode(path, descriptor_path)
+            collector.add_bytecode(path, descriptor_path, *([source_path] if source else []))

@@ -6,10 +6,11 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from skyledger.software.aliases import build_alias_facts
+from skyledger.software.concealment import ValueConcealer
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher, HashedFile
 from skyledger.software.markers import list_polled_names
@@ -43,8 +44,9 @@ class _MergedFacts(NamedTuple):
 class AttemptChecker:
     """It is thread-safe. Pass the same `Observation` objects for what several attempts share."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, is_submitted: Callable[[str], bool] = lambda _: False) -> None:
         self._context = context
+        self._concealer = ValueConcealer(context, is_submitted)
         self._hasher = FileHasher()
         self._lock = threading.Lock()
         self._layers = weakref.WeakKeyDictionary[Observation, _Layer]()
@@ -79,7 +81,7 @@ class AttemptChecker:
                     ("polled", name): "" for name in self._polled_names if facts.get(("size", name)) == "0"
                 }
                 facts |= build_alias_facts(facts, self._context)
-                merged = _MergedFacts(build_record(facts), changed_names)
+                merged = _MergedFacts(build_record(self._concealer.conceal_values(facts)), changed_names)
             self._merged_facts[key] = merged
             if len(self._merged_facts) > MAX_CACHED_RECORD_COUNT:
                 del self._merged_facts[next(iter(self._merged_facts))]

@@ -6,13 +6,14 @@ from collections.abc import Iterable
 
 from skyledger.software.context import Context
 from skyledger.software.databases import is_empty_log
-from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher, HashedFile
+from skyledger.software.digests import FileHasher, HashedFile
 from skyledger.software.evaluation import (
     IDENTITY_PREFIX,
     LISTING_SUFFIXES,
     NO_LINK,
     encode_contents,
     evaluate_fact,
+    hash_bytecode,
 )
 from skyledger.software.exclusions import CREATED_DIRECTORIES
 from skyledger.software.observations import Observation
@@ -110,11 +111,10 @@ class FactCollector:
                 self._changed_names.add(name)
         return file
 
-    def add_bytecode(self, path: str, readable_path: str) -> None:
+    def add_bytecode(self, path: str, readable_path: str, *source_paths: str) -> None:
         if self.get_name(path):
-            self.add_fact(
-                "bytecode", path, self._hasher.hash_file(readable_path, BYTECODE_HEADER_BYTES).digest
-            )
+            value = hash_bytecode(readable_path, list(source_paths), self._context, self._hasher)
+            self.add_fact("bytecode", path, value)
 
     def add_empty_log(self, path: str) -> None:
         """`path` is the write-ahead log of a SQLite database."""

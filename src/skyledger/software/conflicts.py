@@ -6,7 +6,14 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 from skyledger.software.aliases import AliasComparison
-from skyledger.software.evaluation import BYTECODE_DIRECTORY, NO_LINK, decode_listing, is_path_aspect
+from skyledger.software.concealment import PROBE_ASPECT
+from skyledger.software.evaluation import (
+    BYTECODE_DIRECTORY,
+    EXISTING_TYPES,
+    NO_LINK,
+    decode_listing,
+    is_path_aspect,
+)
 from skyledger.software.exclusions import NameFilter
 from skyledger.software.lookups import LookupComparison
 from skyledger.software.markers import list_data_names, list_polled_names
@@ -29,7 +36,6 @@ Source = TypeVar("Source")
 _LOADER_CACHE_PATH = "/etc/ld.so.cache"
 # The types that `stat` also reports for a path that its directory does not list.
 _UNLISTED_NAMES = ("..", BYTECODE_DIRECTORY)
-_EXISTING_TYPES = ("file", "executable", "directory", "special")
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,7 +89,7 @@ class ConflictDetector(Generic[Source]):
     def _compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
         for key, value in (select_shared_facts(record) if self._own_files_only else record.facts).items():
             aspect, name = key
-            if is_path_aspect(aspect) or aspect == "variable" or key == ENVIRONMENT_KEY:
+            if is_path_aspect(aspect) or aspect in ("variable", PROBE_ASPECT) or key == ENVIRONMENT_KEY:
                 if (first := self._values.get(key)) is None:
                     self._values[key] = value, source
                     yield from self._compare_with_listing(record, aspect, name, source)
@@ -105,7 +111,7 @@ class ConflictDetector(Generic[Source]):
             for entry, (exists, probe_source) in self._probes.pop(name, {}).items():
                 if exists != (entry in entries):
                     yield f"{name}/{entry}", probe_source
-        elif aspect == "type" and value in (ABSENT, *_EXISTING_TYPES):
+        elif aspect == "type" and value in (ABSENT, *EXISTING_TYPES):
             directory, _, entry = name.rpartition("/")
             exists = value != ABSENT or record.facts.get(("link", name), NO_LINK) != NO_LINK
             if entry in _UNLISTED_NAMES:
@@ -148,7 +154,7 @@ def select_shared_facts(record: Record) -> Facts:
     facts = select_own_contents(record)
     for (aspect, name), value in record.facts.items():
         if is_own_name(name):
-            if aspect in ("size", "searchable", "attributes"):
+            if aspect in ("size", "searchable", "attributes", PROBE_ASPECT):
                 facts[aspect, normalize_own_name(name)] = value
             elif (aspect, value) == ("type", "directory"):
                 facts["content", normalize_own_name(name)] = value

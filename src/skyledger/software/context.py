@@ -20,6 +20,8 @@ from skyledger.software.records import (
     conceal_digest,
 )
 
+_VARIABLE_PLACEHOLDER = re.compile(r"\{env\.([^/{}]+)\}")  # See `concealment`.
+
 
 @dataclass(frozen=True)
 class Context:
@@ -30,6 +32,7 @@ class Context:
     environment: str | None = None  # Identifies the stage's declared `environment`.
     declared_variables: tuple[str, ...] = ()  # The stage's `variables`, which no fixed exclusion covers.
     concealed_digests: frozenset[str] = frozenset()  # Those in `submit`'s record.
+    has_narrow_concealment: bool = False  # See `is_private_file`.
 
     def label_path(self, path: str) -> str:
         """Return the name of `path` in records, which does not change when its root moves."""
@@ -41,8 +44,11 @@ class Context:
         if name.startswith("{"):
             for label, root in self.roots.items():
                 if name.startswith(label) and name[len(label) : len(label) + 1] in ("", "/"):
-                    return root + name[len(label) :]
-        return name
+                    name = root + name[len(label) :]
+                    break
+        return _VARIABLE_PLACEHOLDER.sub(
+            lambda match: normalize_value(self.variables.get(match[1], match[0])), name
+        )
 
     def encode_own_digest(self, digest: str) -> str:
         """Return the value that `submit` gave one of the pipeline's own files with these contents."""
@@ -106,6 +112,11 @@ def build_roots(
     paths = {label: os.path.normpath(root) for label, root in roots.items() if root and os.path.isabs(root)}
     # The system's own Python does not move, and its prefix holds all other programs too.
     return {label: path for label, path in paths.items() if path not in ("/", "/usr")}
+
+
+def normalize_value(value: str) -> str:
+    """Return a variable's value as it appears in a normalized path."""
+    return "/".join(part for part in value.split("/") if part not in ("", "."))
 
 
 def select_variables(variables: Mapping[str, str], declared_names: Collection[str] | None) -> dict[str, str]:

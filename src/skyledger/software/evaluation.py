@@ -24,13 +24,14 @@ IDENTITY_PREFIX = "same as "  # Of an aspect. Another path's name follows.
 ATTRIBUTE_PREFIX = "user."
 MODULE_SUFFIXES = (".py", ".pyc", ".so")
 NO_LINK = "none"
+EXISTING_TYPES = ("file", "executable", "directory", "special")
 BYTECODE_DIRECTORY = "__pycache__"
 JOB_DIRECTORY_PREFIX = "skyledger-job-"  # Also of the input cache, and of a fork server's imports.
 # The files of Python and of Numba, which both write them under a temporary name first.
 CACHE_FILE_NAME = re.compile(r"\.(?:pyc(?:\.\d+)?|nb[ic](?:\.tmp\.[\w-]+)?)\Z")
 HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
 MAX_LISTING_LENGTH = 16 << 10
-MAX_SECRET_BYTES = 4 << 10
+MAX_NARROWLY_CONCEALED_BYTES = 4 << 10
 
 
 def is_path_aspect(aspect: str) -> bool:
@@ -50,7 +51,7 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
                 if not stat.S_ISREG((status := os.stat(path)).st_mode) or is_empty_log(path):
                     return ABSENT
                 if aspect == "bytecode":
-                    return hasher.hash_file(path, BYTECODE_HEADER_BYTES).digest
+                    return hash_bytecode(path, [], context, hasher)
                 return encode_contents(hasher.hash_file(path).digest, status, path, context)
             case "type":
                 return describe_mode(os.stat(path).st_mode)
@@ -82,17 +83,42 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
 
 def encode_contents(digest: str, status: os.stat_result, path: str, context: Context) -> str:
     """A release exports the value, and the plain digest of a password file would let a reader guess it."""
-    is_private = is_private_file(status)
+    is_private = is_private_file(status, is_narrow=context.has_narrow_concealment)
     if not (is_private or context.concealed_digests):
         return digest
     if is_own_name(name := context.label_path(path)) and "/." not in name:  # `submit` omits hidden files.
         return context.encode_own_digest(digest)
-    return hmac.digest(context.key, digest.encode(), "sha256").hex() if is_private else digest
+    return _compute_keyed_digest(digest, context) if is_private else digest
 
 
-def is_private_file(status: os.stat_result) -> bool:
-    """Whether it may be a password file."""
-    return 0 < status.st_size <= MAX_SECRET_BYTES and not status.st_mode & (stat.S_IRGRP | stat.S_IROTH)
+def hash_bytecode(path: str, source_paths: list[str], context: Context, hasher: FileHasher) -> str:
+    """Blocks. Bytecode has its source's constants, and keeps the mode that the source had at the time."""
+    digest = hasher.hash_file(path, BYTECODE_HEADER_BYTES).digest
+    statuses = map(os.stat, [path, *source_paths])
+    is_private = not context.has_narrow_concealment and any(map(is_private_file, statuses))
+    return _compute_keyed_digest(digest, context) if is_private else digest
+
+
+def is_same_contents(first_value: str, second_value: str, context: Context) -> bool:
+    """A file's mode decides whether its digest is keyed."""
+    first_keyed, second_keyed = (_compute_keyed_digest(item, context) for item in (first_value, second_value))
+    return first_value in (second_value, second_keyed) or second_value == first_keyed
+
+
+def _compute_keyed_digest(digest: str, context: Context) -> str:
+    return hmac.digest(context.key, digest.encode(), "sha256").hex()
+
+
+def is_private_file(status: os.stat_result, *, is_narrow: bool = False) -> bool:
+    """Whether it may hold a password.
+
+    A pipeline version that an earlier release pinned keeps the narrow rule, under which alone its records
+    are comparable without the key.
+    """
+    if is_narrow:
+        is_owner_only = not status.st_mode & (stat.S_IRGRP | stat.S_IROTH)
+        return 0 < status.st_size <= MAX_NARROWLY_CONCEALED_BYTES and is_owner_only
+    return status.st_size > 0 and not status.st_mode & stat.S_IROTH
 
 
 def describe_error(error_number: int) -> str:

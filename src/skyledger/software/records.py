@@ -2,7 +2,7 @@
 
 | Aspect | Name | Value |
 | --- | --- | --- |
-| `content`, `bytecode` | A path | A SHA-256, keyed for a small private file. It omits a `.pyc`'s header |
+| `content`, `bytecode` | A path | A SHA-256, keyed unless all may read it. It omits a `.pyc`'s header |
 | `type`, `size`, `link`, `target`, `readable`, `writable`, `searchable` | A path | What a call returned |
 | `attributes` | A path | A keyed hash of its extended attributes in the user namespace |
 | `same as NAME` | A path | Whether it and NAME are one file |
@@ -11,6 +11,7 @@
 | `role` | A path | `program NAME`, `library NAME` or `module NAME` |
 | `alias` | A path that contains a variable's value | See `aliases` |
 | `selected` | A directory of software under a variable's path | Keyed hashes of those variables |
+| `probe` | A path with `{env.NAME}` for a variable's value | `present` or `absent`. See `concealment` |
 | `polled` | An empty file that a discarded attempt has waited for | Empty |
 | `written` | One of the pipeline's own files, which the attempt created | Empty |
 | `variable` | `env.NAME` | A keyed hash |

@@ -4,13 +4,29 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
+from skyledger.software.concealment import PROBE_ASPECT
 from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher
-from skyledger.software.evaluation import IDENTITY_PREFIX, LISTING_SUFFIXES, evaluate_fact, is_path_aspect
+from skyledger.software.evaluation import (
+    IDENTITY_PREFIX,
+    LISTING_SUFFIXES,
+    evaluate_fact,
+    is_path_aspect,
+    is_same_contents,
+)
 from skyledger.software.exclusions import FIXED_EXCLUSIONS
 from skyledger.software.records import ABSENT, Record, format_name
 
-_DESCRIPTIVE_ASPECTS = ("role", "alias", "selected", "polled", "written", "environment", "unobserved")
+_DESCRIPTIVE_ASPECTS = (
+    "role",
+    "alias",
+    "selected",
+    "polled",
+    PROBE_ASPECT,
+    "written",
+    "environment",
+    "unobserved",
+)
 
 
 class StaleFact(NamedTuple):
@@ -62,7 +78,8 @@ def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iter
     for name, aspect, value in sorted(paths):
         path = context.expand_label(name)
         current_value = evaluate_fact(aspect, path, context, hasher) if path.startswith("/") else ABSENT
-        if current_value != value:
+        is_digest = aspect in ("content", "bytecode")
+        if current_value != value and not (is_digest and is_same_contents(value, current_value, context)):
             yield name, _describe_change(aspect, value, current_value)
 
 

@@ -65,7 +65,7 @@ class StageObserver:
         is_covered = config.checks_exit_codes or not self.unobserved_cause
         self.signal_check = SignalCheck() if is_covered else _choose_signal_check(pipeline, stage_name)
         self._own_files = pipeline.own_files
-        self._checker = AttemptChecker(context)
+        self._checker = AttemptChecker(context, pipeline.own_files.is_submitted)
         self._unobserved_record = context.build_unobserved_record(self.unobserved_cause)
 
     def has_evidence(self, layers: Layers) -> bool:

@@ -1,0 +1,25 @@
+# S6: secrets reached a release, or every HTCondor job's ClassAd
+
+Found by independent testers (models) of the tracer, of clients and of recorded suspicions.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `[ -f "$TOKEN" ]` published the token | An absent path is a fact, under its name | The name gets `{env.TOKEN}`, which reuse expands again |
+| A password file of mode 0640 had its plain SHA-256 published | Only owner-only files up to 4 KiB were keyed | Every file that is not world-readable is keyed |
+| So had a private module's bytecode | Bytecode was never keyed | It is, if it or its source is private |
+| `condor_q -l` showed the storage key | `getenv = true` | The pilot's script reads an owner-only file |
+
+**Which values to conceal.**
+
+- Only variables with a secret's name, as for exclusion reasons: a guess that `DATABASE_URL` defeats.
+- Every value in every name: `CONFIG=settings.yaml` would hide one of the pipeline's own files from the comparison with `submit`.
+- Chosen: every value in a part of a path that does not exist, unless `submit` recorded that name. That alone would hide a file that one worker has and another lacks, so both get a `probe` fact under the concealed name.
+
+**Open campaigns.** `verify` compares records without the key, so a plain and a keyed digest of one file conflict. Applying the new rule at once would have refused every open campaign of a site with umask 027.
+`submit` therefore marks its record, and a pipeline version without the mark keeps the earlier rule. The check for reuse has the key, and accepts either form.
+
+**Tests.** `tests/software/test_concealment.py`, and `test_variables_reach_the_worker_and_not_the_queue` in `tests/deploy/test_htcondor_commands.py`. No HTCondor daemon was available, so the pilot's script ran under a stub and the finder's mock.
+
+**Cost.** Readers cannot compare the digests of software that is not world-readable with their own. Two workers of a site whose copies of a file differ in that bit conflict.
+
+**Not covered.** The code that the campaign file names keeps plain digests, because `plan` has no key. A world-readable file in a private directory counts as public: judging directories would key a whole environment under one worker's home and not under another's.

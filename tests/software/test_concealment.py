@@ -1,0 +1,78 @@
+"""A release publishes its records, so they must not reveal a secret or let a reader test guesses."""
+
+import hashlib
+import json
+import py_compile
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from skyledger.software.digests import FileHasher
+from skyledger.software.evaluation import evaluate_fact
+from tests.software.attempts import Site, list_conflicts, requires_tracing
+
+pytestmark = requires_tracing
+PROBE = 'cd "$ROOT/pipeline"; [ -f "$TOKEN" ]; cat "$TOKEN"; [ -r "$ROOT/lib/$TOKEN" ]; true'
+
+
+@pytest.fixture
+def site(tmp_path):
+    return Site(tmp_path)
+
+
+def format_facts(attempt):
+    return json.dumps([(*key, value) for key, value in attempt.record.facts.items()])
+
+
+@pytest.mark.parametrize(
+    ("token", "unchecked"),
+    [
+        ("orion42", ()),
+        ("orion42-and-more", ("env.TOKEN",)),
+        ("postgres://survey:orion42@database/raw", ()),
+        ("/orion42/base64+", ()),
+        ("orion42" * 50, ()),
+    ],
+)
+def test_value_that_a_job_tests_as_a_path_is_not_recorded(site, token, unchecked):
+    site.variables["TOKEN"], site.unchecked = token, unchecked
+    attempt = site.run_job(PROBE)
+    assert "orion42" not in format_facts(attempt) and site.list_stale_names(attempt) == []
+
+
+def test_concealed_absence_is_still_checked_and_compared(site):
+    site.variables["TOKEN"] = "settings.txt"
+    absent = site.run_job(PROBE)
+    site.write_files({"lib/settings.txt": "gain = 2"})
+    name = f"{site.root}/lib/{{env.TOKEN}}"
+    assert site.list_stale_names(absent) == [name]
+    present = site.run_job(PROBE)
+    assert list_conflicts(absent.record, present.record) == [name] and site.list_stale_names(present) == []
+
+
+@pytest.mark.parametrize(("mode", "size"), [(0o640, 8), (0o600, 100_000)])
+def test_digest_is_keyed_unless_all_may_read_the_file(site, mode, size):
+    (path := site.root / "password").write_bytes(b"x" * size)
+    digest = hashlib.sha256(b"x" * size).hexdigest()
+    path.chmod(mode)
+    attempt = site.run_job('cat "$ROOT/password"')
+    assert digest not in format_facts(attempt)
+    earlier_context = replace(site.build_context(), has_narrow_concealment=True)
+    assert evaluate_fact("content", str(path), earlier_context, FileHasher()) == digest
+    path.chmod(0o644)
+    assert site.list_stale_names(attempt) == []
+    assert digest in format_facts(site.run_job('cat "$ROOT/password"'))
+    path.write_bytes(b"y" * size)
+    assert site.list_stale_names(attempt) == [str(path)]
+
+
+def test_bytecode_of_a_private_module_has_a_keyed_digest(site):
+    site.write_files({"lib/settings.py": 'PASSWORD = "orion42"'})
+    bytecode_path = Path(py_compile.compile(site.root / "lib/settings.py"))
+    time.sleep(0.02)  # The source's ctime must not precede its bytecode's.
+    (site.root / "lib/settings.py").chmod(0o600)
+    attempt = site.run_job("py:import settings")
+    assert ("bytecode", str(bytecode_path)) in attempt.record.facts and site.list_stale_names(attempt) == []
+    assert hashlib.sha256(bytecode_path.read_bytes()[16:]).hexdigest() not in format_facts(attempt)
