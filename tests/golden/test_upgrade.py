@@ -124,7 +124,7 @@ def check_campaign_keeps_its_done_jobs(directory, run_json):
         run_json("resume", "--local", f"--site={site}")
     run_json("release", "publish", "--wait", "--timeout=240")
     run_json("release", "export", "--output=dr2")
-    assert run_json("verify", "dr2", "--processes=1")["summary"]["format"] == "skyledger.release.v5"
+    assert run_json("verify", "dr2", "--processes=1")["summary"]["format"] == "skyledger.release.v6"
     rows = read_manifest_rows(directory / "dr2")
     assert "count as unobserved" in (directory / "dr2/software.json").read_text()
     done_jobs = json.loads((directory / "done-jobs.json").read_text())

@@ -43,7 +43,8 @@ def calibrate(job):
 
 
 def summarize(job):
-    return {"visit": build_table("visit", job.exposure_id, seeing=[job.exposure_id / 10])}
+    table = build_table("visit", job.exposure_id, seeing=[job.exposure_id / 10], dec=[0.5])
+    return {"visit": table.cast(table.schema.set(0, table.field(0).with_metadata({"unit": "arcsec"})))}
 
 
 def fit(job):

@@ -134,3 +134,12 @@ def test_builds_may_bound_only_infinities_by_the_largest_finite_value(sign, boun
     )
     (original,) = (bounds for bounds in written if bounds in contents)
     assert is_other_encoding(contents.replace(original, changed), encode_table(rows)) == is_accepted
+
+
+def test_other_writer_must_store_the_same_units():
+    def encode_with_unit(unit, writer_id=None):
+        schema = pa.schema([pa.field("sky", pa.float64(), metadata={"unit": unit})])
+        return encode_table(pa.table([[5.0]], schema), writer_id, stores_schema=True)
+
+    assert is_other_encoding(encode_with_unit("nJy", "other"), encode_with_unit("nJy"))
+    assert not is_other_encoding(encode_with_unit("mJy", "other"), encode_with_unit("nJy"))

@@ -99,6 +99,11 @@ def test_rows_have_the_keys_of_their_jobs(stage_release):
             assert row["label"].split("/")[:-1] == [str(row[column]) for column in columns]
 
 
+def test_flat_table_has_exactly_the_units_of_its_jobs(stage_release):
+    schema = pq.read_table(stage_release / "tables/visit").schema
+    assert (schema.field("seeing").metadata, schema.field("dec").metadata) == ({b"unit": b"arcsec"}, None)
+
+
 def test_dependent_rows_follow_their_objects(stage_release):
     objects = {row["object_id"]: row for row in read_rows(stage_release, "catalog")}
     for row in read_rows(stage_release, "shapes"):

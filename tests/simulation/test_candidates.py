@@ -78,13 +78,13 @@ def test_a_candidate_without_its_mark_does_not_verify(exports, tmp_path):
     (directory / "candidate.json").unlink()
     regenerate_checksums(directory)
     assert verify_release(directory).problems
-    change_format(directory, "skyledger.release.v5")
+    change_format(directory, "skyledger.release.v6")
     assert "provenance/" in verify_release(directory).problems[0]
 
 
 def test_a_candidate_of_the_previous_format_verifies(exports, tmp_path):
     directory = shutil.copytree(exports / "sky", tmp_path / "copy")
-    assert verify_release(directory).summary.format == "skyledger.candidate.v5"
+    assert verify_release(directory).summary.format == "skyledger.candidate.v6"
     summary = json.loads((directory / "release.json").read_text())
     del summary["accepted_shard_count"], summary["unaccepted_shard_count"]
     (directory / "release.json").write_bytes(layout.encode_json(summary))

@@ -58,6 +58,12 @@ def test_invalid_table_fails_the_job_that_returned_it(stage, name, columns, mess
         create_encoder(stage)[0].encode_tables({name: pa.table(columns)})
 
 
+def test_large_integers_of_a_jobs_own_object_id_are_reported():
+    """Otherwise publication would widen the column to another job's floats, which the export cannot do."""
+    encoded = create_encoder("summarize")[0].encode_tables({"visit": pa.table({"object_id": [2**53 + 1]})})
+    assert encoded["visit"].summary.large_integer_columns == ("object_id",)
+
+
 def test_unmatched_source_in_another_patch_is_counted():
     encoder, job = create_encoder("measure")
     other_ra, other_dec = compute_centers(job.patch ^ 1, job.order)

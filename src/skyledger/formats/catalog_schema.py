@@ -2,11 +2,13 @@
 
 import contextlib
 from collections.abc import Collection, Mapping
+from typing import TypeVar
 
 import pyarrow as pa
 import xxhash
 
 from skyledger.formats.catalog import (
+    ADDED_COLUMNS,
     decode_table,
     format_column,
     format_schema,
@@ -26,6 +28,8 @@ from skyledger.formats.numeric_types import (
 from skyledger.protocol.records import MAX_CATALOG_SCHEMA_BYTES, CatalogSchema
 from skyledger.tables.arrow import get_column_metadata
 
+KeyT = TypeVar("KeyT")
+
 MAX_LISTED_COLUMNS = 20
 
 
@@ -41,7 +45,7 @@ def extract_schema(leaf: bytes, schema_id: int) -> CatalogSchema:
     encoded = bytes(schema.serialize())
     if len(encoded) > MAX_CATALOG_SCHEMA_BYTES:
         raise ValueError(f"the schema has {len(encoded)} bytes; the limit is {MAX_CATALOG_SCHEMA_BYTES}")
-    large_columns = list_large_integer_columns(decode_table(leaf))
+    large_columns = list_large_integer_columns(decode_table(leaf).drop_columns(list(ADDED_COLUMNS)))
     compatibility_digest = xxhash.xxh3_64_digest(format_compatible_schema(schema, large_columns).encode())
     return CatalogSchema(schema_id, encoded, hash_schema(schema), compatibility_digest, large_columns)
 
@@ -90,7 +94,7 @@ def convert_leaf(leaf: bytes, schema: CatalogSchema) -> bytes:
 
 
 def unify_schemas(
-    schemas: Mapping[int, pa.Schema], large_columns: Mapping[str, int], noun: str = "patch"
+    schemas: Mapping[KeyT, pa.Schema], large_columns: Mapping[str, KeyT], noun: str = "patch"
 ) -> pa.Schema:
     """Return a schema that holds any value of `schemas`, which are by patch. Raises `ValueError`.
 
@@ -98,7 +102,7 @@ def unify_schemas(
     An error calls these keys `noun`.
     """
     fields: dict[str, pa.Field] = {}
-    sources: dict[str, tuple[int, pa.Field]] = {}  # The last leaf that changed each of `fields`.
+    sources: dict[str, tuple[KeyT, pa.Field]] = {}  # The last leaf that changed each of `fields`.
     converted_names = set()
     for patch, schema in schemas.items():
         for field in schema:

@@ -11,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
-from skyledger.formats.catalog import ADDED_COLUMNS
 from skyledger.formats.columns import convert_to_numpy, get_null_mask
 
 MAX_EXACT_INTEGER = 1 << 53  # float64 has every integer up to this magnitude.
@@ -104,11 +103,11 @@ def _get_tick(time_type: pa.DataType) -> int:
 
 
 def list_large_integer_columns(table: pa.Table) -> tuple[str, ...]:
-    """Return the job's columns for which `has_large_integer` holds."""
+    """Return the columns for which `has_large_integer` holds."""
     return tuple(
         name
         for name, column in zip(table.schema.names, table.columns, strict=True)
-        if name not in ADDED_COLUMNS and any(map(has_large_integer, column.chunks))
+        if any(map(has_large_integer, column.chunks))
     )
 
 

@@ -1,5 +1,7 @@
 """The function of the implicit patch stage that partitions another stage's tables by position (R24)."""
 
+from collections.abc import Mapping
+
 import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER, compute_row_cells, decode_described_table
@@ -19,21 +21,26 @@ def gather_tables(job: PatchJob) -> dict[str, pa.Table]:
 
 
 def _merge_tables(job: PatchJob, inputs: InputSequence) -> pa.Table:
-    tables = []
+    tables = {}
     for item in inputs:
         if contents := item.read():
             table = decode_described_table(contents)
-            # Other patches read an image too, and its own job has published its rows without a position.
-            tables.append(table if item.detector is None else _select_patch_rows(job, table))
-    if not (tables := [table for table in tables if table.num_rows]):
+            if item.detector is None:
+                tables[f"band {item.band!r}"] = table
+            else:  # Other patches read an image too, and its job has published its rows without a position.
+                key = f"exposure {item.exposure_id}, detector {item.detector}"
+                tables[key] = _select_patch_rows(job, table)
+    return concatenate_tables({key: table for key, table in tables.items() if table.num_rows})
+
+
+def concatenate_tables(tables: Mapping[str, pa.Table]) -> pa.Table:
+    """Raises `ValueError` if the types or units of a column conflict. The keys describe the tables' jobs."""
+    if not tables:
         return pa.table({})
-    if all(table.schema.equals(tables[0].schema) for table in tables):
-        return pa.concat_tables(tables)
-    large_columns = {
-        name: index for index, table in enumerate(tables) for name in list_large_integer_columns(table)
-    }
-    schema = unify_schemas(dict(enumerate(table.schema for table in tables)), large_columns, "input")
-    return pa.concat_tables([widen_table(table, schema) for table in tables], promote_options="permissive")
+    large_columns = {name: key for key, table in tables.items() for name in list_large_integer_columns(table)}
+    schema = unify_schemas({key: table.schema for key, table in tables.items()}, large_columns, "the job of")
+    widened = [widen_table(table, schema) for table in tables.values()]
+    return pa.concat_tables(widened, promote_options="permissive")
 
 
 def _select_patch_rows(job: PatchJob, table: pa.Table) -> pa.Table:

@@ -24,6 +24,7 @@ from skyledger.formats.catalog import decode_table
 from skyledger.formats.columns import get_value_buffers
 from skyledger.pipeline.columns import InputColumn
 from skyledger.plan.arrays import IntArray
+from skyledger.tables.arrow import attach_column_metadata
 
 MAX_BATCH_INPUTS = 4096
 MAX_BATCH_BYTES = 16 << 20
@@ -142,7 +143,7 @@ class JobInput:
         A catalog without rows has the added and declared columns. Any other such table has none.
         """
         if contents := self.read(name):
-            return decode_table(contents)
+            return attach_column_metadata(decode_table(contents))
         schema = self._inputs.table.empty_schemas.get(name or self._inputs.output or "")
         return pa.table({}) if schema is None else schema.empty_table()
 

@@ -185,7 +185,7 @@ async def build_catalog_documents(
                     if not is_flat and (is_converted or any(part.has_earlier_encoding for part in parts)):
                         converted_tables.append(name)
                     schema_path, leaves_path = format_index_paths(name)
-                    documents[schema_path] = hats.encode_schema(schema)
+                    documents[schema_path] = hats.encode_schema(schema, is_flat=is_flat)
                     leaves = merge_leaf_records(part.leaves for part in parts)
                     documents[leaves_path] = encode_leaf_index(leaves)
         settings = CollectionSettings(
@@ -199,6 +199,7 @@ async def build_catalog_documents(
             has_empty_margins=True,
             has_plain_encoding=True,
             flat_tables=flat_tables,
+            has_flat_schemas=True,
         )
         return documents | {SETTINGS_PATH: layout.encode_json(_arrange_outputs(settings, records))}
 

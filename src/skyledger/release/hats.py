@@ -86,10 +86,14 @@ def parse_properties(contents: bytes) -> dict[str, str]:
     return dict(line.split("=", 1) for line in contents.decode().splitlines())
 
 
-def encode_schema(schema: pa.Schema) -> bytes:
-    """Return _common_metadata. The field metadata of `schema` overrides the defaults."""
+def encode_schema(schema: pa.Schema, *, is_flat: bool = False) -> bytes:
+    """Return _common_metadata. The field metadata of `schema` overrides the defaults.
+
+    A flat table has no defaults, since a job may give those names any meaning.
+    """
+    defaults = {} if is_flat else _DEFAULT_METADATA
     fields = [
-        field.with_metadata(_DEFAULT_METADATA.get(field.name, {}) | get_column_metadata(field))
+        field.with_metadata(defaults.get(field.name, {}) | get_column_metadata(field))
         for field in schema
     ]
     sink = pa.BufferOutputStream()

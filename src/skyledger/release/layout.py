@@ -16,7 +16,7 @@ from skyledger.release import hats
 from skyledger.release.collection.model import INDEX_PREFIX, Collection, CollectionSettings
 from skyledger.specs.stages import Dimension, Stage
 
-VERSION = 5
+VERSION = 6
 FORMATS = {version: f"skyledger.release.v{version}" for version in range(1, VERSION + 1)}
 CANDIDATE_FORMATS = {version: f"skyledger.candidate.v{version}" for version in range(2, VERSION + 1)}
 CANDIDATE_PATH = "candidate.json"

@@ -4,8 +4,7 @@ import contextlib
 import io
 import json
 import re
-from collections.abc import Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +21,7 @@ COLUMNS_KEY = b"skyledger.columns.v1"  # In a catalog leaf's footer: that metada
 
 _ASTROPY_KEY = b"table_meta_yaml"
 _VOPARQUET_KEY = b"IVOA.VOTable-Parquet.content"
+_FIELDS_KEY = b"skyledger.has_field_metadata"  # The table's annotations by column name may be stale.
 _UNNAMED_INDEX = re.compile(r"__index_level_\d+__")
 
 _Metadata = Mapping[bytes, bytes]
@@ -33,12 +33,60 @@ def read_parquet(path: Path, request: Request) -> Table:
         stored_names, metadata = file.schema_arrow.names, file.metadata.metadata or {}
         is_serialized = _has_serialized_columns(stored_names, metadata)
         data = file.read(None if is_serialized or request.read_all else request.select_names(stored_names))
-    metadata.pop(b"ARROW:schema", None)
-    columns = extract_columns(data.replace_schema_metadata(metadata))
+    is_rewritten = metadata.pop(b"ARROW:schema", None) is not None  # A leaf has no such key.
+    data = data.replace_schema_metadata(metadata)
+    columns = extract_columns(data if is_rewritten else _attach_leaf_metadata(data))
     names = [column.name for column in columns]
     if not is_serialized:
         names = [name for name in dict.fromkeys(stored_names + names) if not _UNNAMED_INDEX.fullmatch(name)]
     return Table(path, names, [column for column in columns if request.select_names([column.name])])
+
+
+def attach_column_metadata(table: pa.Table) -> pa.Table:
+    """Give the fields of a table that was just read from Parquet the units that its footer has by name.
+
+    A job that replaces a column then replaces its unit too.
+    """
+    table = _attach_leaf_metadata(table)
+    metadata = table.schema.metadata or {}
+    if _ASTROPY_KEY in metadata or _VOPARQUET_KEY in metadata:
+        with contextlib.suppress(ValueError):  # It is raised again if the job publishes the table.
+            annotations = _parse_annotations(metadata)
+            return _annotate_fields(table, annotations, metadata | {_FIELDS_KEY: b""})
+    return table
+
+
+def _attach_leaf_metadata(table: pa.Table) -> pa.Table:
+    metadata = table.schema.metadata or {}
+    if COLUMNS_KEY not in metadata:
+        return table
+    return _annotate_fields(table, json.loads(metadata.pop(COLUMNS_KEY)), metadata)
+
+
+def _annotate_fields(table: pa.Table, annotations: _Annotations, metadata: _Metadata) -> pa.Table:
+    fields = []
+    for field in table.schema:
+        entry = annotations.get(field.name, {})
+        added = {key.encode(): entry[key] for key in COLUMN_METADATA_KEYS if entry.get(key)}
+        fields.append(field.with_metadata(added | (field.metadata or {})) if added else field)
+    return pa.Table.from_arrays(table.columns, schema=pa.schema(fields, metadata or None))
+
+
+def _parse_annotations(metadata: _Metadata) -> _Annotations:
+    """`COLUMNS_KEY` is not among them: Arrow copies it to any table that a job derives from a leaf."""
+    with _translate_metadata_errors():
+        annotations = _parse_astropy_header(metadata) | _parse_voparquet_header(metadata)
+    if _FIELDS_KEY in metadata:
+        return {name: {"datatype": entry.get("datatype", "")} for name, entry in annotations.items()}
+    return annotations
+
+
+@contextlib.contextmanager
+def _translate_metadata_errors() -> Iterator[None]:
+    try:
+        yield
+    except (LookupError, TypeError, AttributeError, SyntaxError) as error:
+        raise ValueError(f"the table's metadata is malformed: {error!r}") from error
 
 
 def extract_columns(table: pa.Table) -> list[Column]:
@@ -46,12 +94,9 @@ def extract_columns(table: pa.Table) -> list[Column]:
     metadata = table.schema.metadata or {}
     if _has_serialized_columns(table.column_names, metadata):
         return _reassemble_columns(table)
-    try:
-        annotations = json.loads(metadata.get(COLUMNS_KEY, "{}"))
-        annotations |= _parse_astropy_header(metadata) | _parse_voparquet_header(metadata)
+    annotations = _parse_annotations(metadata)
+    with _translate_metadata_errors():
         indexes = list_range_indexes(table)
-    except (LookupError, TypeError, AttributeError, SyntaxError) as error:
-        raise ValueError(f"the table's metadata is malformed: {error!r}") from error
     columns = []
     for field, data in zip(table.schema, table.columns, strict=True):
         if not _UNNAMED_INDEX.fullmatch(field.name):  # Row labels, which pandas stores only after filtering.
@@ -83,9 +128,7 @@ def build_arrow_table(columns: Sequence[Column]) -> pa.Table:
             arrays.append(array := _convert_to_array(column.data))
         except (pa.ArrowException, OverflowError) as error:
             raise ValueError(f"column {column.name!r} has an unsupported type: {error}") from error
-        values = (column.declared_unit, column.ucd, column.description)
-        metadata = {key: value for key, value in zip(COLUMN_METADATA_KEYS, values, strict=True) if value}
-        fields.append(pa.field(column.name, array.type, metadata=metadata or None))
+        fields.append(pa.field(column.name, array.type, metadata=_get_annotation(column) or None))
     return pa.Table.from_arrays(arrays, schema=pa.schema(fields))
 
 
@@ -129,7 +172,19 @@ def _reassemble_columns(table: pa.Table) -> list[Column]:
             raise ValueError(
                 f"column {name!r} has a null, but is part of an astropy mask, time or coordinate"
             )
-    return [replace(column, data=nullable_data.get(column.name, column.data)) for column in columns]
+    for index, column in enumerate(columns):
+        if column.name in table.column_names and "." not in column.name:  # A part may have been converted.
+            declared = get_column_metadata(table.field(column.name))
+            if _FIELDS_KEY not in table.schema.metadata:
+                declared = _get_annotation(column) | declared
+            values = (declared.get(key, "") for key in COLUMN_METADATA_KEYS)
+            columns[index] = Column(column.name, nullable_data.get(column.name, column.data), *values)
+    return columns
+
+
+def _get_annotation(column: Column) -> dict[str, str]:
+    values = (column.declared_unit, column.ucd, column.description)
+    return {key: value for key, value in zip(COLUMN_METADATA_KEYS, values, strict=True) if value}
 
 
 def _measure_texts(table: pa.Table) -> dict[bytes, bytes]:

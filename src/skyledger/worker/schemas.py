@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from skyledger.formats.catalog import CATALOG_OUTPUT, decode_table, read_leaf_schema
+from skyledger.formats.catalog import ADDED_COLUMNS, CATALOG_OUTPUT, decode_table, read_leaf_schema
 from skyledger.formats.catalog_schema import convert_leaf, extract_schema, hash_schema
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.protocol.records import CatalogSchema
@@ -53,7 +53,8 @@ def convert_results(lease: LeaseState, refused: Results, schema: CatalogSchema |
 def _describe_converted_leaf(leaf: LeafSummary, contents: bytes, schema: CatalogSchema) -> LeafSummary:
     digest = hash_schema(read_leaf_schema(contents))
     catalog, *tables = leaf.table_summaries
-    catalog = replace(catalog, large_integer_columns=list_large_integer_columns(decode_table(contents)))
+    own_columns = decode_table(contents).drop_columns(list(ADDED_COLUMNS))
+    catalog = replace(catalog, large_integer_columns=list_large_integer_columns(own_columns))
     return leaf._replace(
         schema_id=schema.schema_id if digest == schema.digest else int.from_bytes(digest) >> 1,
         declared_schema_id=schema.schema_id,

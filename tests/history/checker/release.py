@@ -75,7 +75,7 @@ def load_release(directory: Path) -> Release:
         pipeline_parameters={item["version"]: item.get("parameters", {}) for item in operations["pipelines"]},
     )
     root_files = {path: digest for path, digest in digests.items() if path.startswith(ROOT_PATHS)}
-    if (root_digest := _hash_listing("skyledger.release.v5\n", root_files)) != release.root_digest:
+    if (root_digest := _hash_listing("skyledger.release.v6\n", root_files)) != release.root_digest:
         release.file_errors.append(f"the files have root digest {root_digest}, not {release.root_digest}")
     leaves, patch_rows = _read_leaves(directory), _read_catalog(directory)
     for path in sorted(directory.glob("provenance/*/*.parquet")):

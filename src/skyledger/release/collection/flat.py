@@ -26,6 +26,7 @@ class FlatTable:
     leaves: (
         Records  # Of `LEAF_DTYPE`, ascending by block and job. Without patches, `patch` is the job's index.
     )
+    stores_schema: bool  # See `CollectionSettings.has_flat_schemas`.
 
     @cached_property
     def schema(self) -> pa.Schema:
@@ -55,4 +56,5 @@ class FlatTable:
         offsets = pairwise([0, *sizes.cumsum(dtype=np.int64).tolist()])
         leaves = (decode_table(memoryview(archive)[start:stop]) for start, stop in offsets)
         tables = [widen_table(leaf, self.schema) for leaf in leaves]
-        return parquet.encode_table(pa.concat_tables(tables, promote_options="permissive"))
+        rows = pa.concat_tables(tables, promote_options="permissive")
+        return parquet.encode_table(rows, stores_schema=self.stores_schema)

@@ -49,6 +49,8 @@ class CollectionSettings(StoredMap, frozen=True):
     table_stages: dict[str, str] = {}  # The stage that publishes each of `tables` and `flat_tables`.
     stage_outputs: dict[str, dict[str, str]] = {}  # Like `output_suffixes`, by stage.
     archived_stages: tuple[str, ...] = ()  # They have one file for each block and output, not for each job.
+    # True from release format 6: the files of `flat_tables` store the Arrow schema, which has the units.
+    has_flat_schemas: bool = False
 
     def list_stage_tables(self, stage: Stage) -> list[str]:
         """Return those of `tables` and `flat_tables` that `stage` publishes."""
@@ -224,7 +226,7 @@ def load_collection(documents: Mapping[str, bytes], patch_order: int = 0) -> Col
         return _load_version_1(documents, patch_order)
     settings = msgspec.json.decode(documents[SETTINGS_PATH], type=CollectionSettings)
     tables = {name: Table(name, settings, *_load_index(documents, name)) for name in settings.tables}
-    flat_tables = {name: FlatTable(name, *_load_index(documents, name)) for name in settings.flat_tables}
+    flat_tables = {name: FlatTable(name, *_load_index(documents, name), settings.has_flat_schemas) for name in settings.flat_tables}
     return Collection(settings, tables, flat_tables=flat_tables)
 
 

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 from skyledger.formats.catalog import ADDED_COLUMNS
 from skyledger.formats.columns import convert_to_arrow
 from skyledger.formats.leaf_columns import remove_extension_types
+from skyledger.tables.arrow import get_column_metadata
 
 WRITER_KEY = b"skyledger.writer"
 
@@ -32,6 +33,7 @@ def encode_table(
     *,
     statistics_columns: list[str] | None = None,
     is_plain: bool = True,
+    stores_schema: bool = False,
 ) -> bytes:
     """By default, every column has statistics. See `CollectionSettings.has_plain_encoding`."""
     sink = pa.BufferOutputStream()
@@ -42,7 +44,7 @@ def encode_table(
         column_encoding=None if is_plain else _choose_earlier_encodings(table.schema),
         compression="zstd",
         write_statistics=statistics_columns or True,
-        store_schema=False,
+        store_schema=stores_schema,
     ) as writer:
         for part in _combine_chunks(table):
             writer.write_table(part, row_group_size=_GROUP_ROWS)
@@ -129,6 +131,7 @@ def _describe_footer(file: pq.ParquetFile) -> list[object]:
     """Return what readers use to count, skip or convert rows, none of which depends on the encoding."""
     footer = file.metadata
     facts = [remove_extension_types(file.schema_arrow), list(footer.metadata), footer.num_rows]
+    facts += map(get_column_metadata, file.schema_arrow)
     for group in map(footer.row_group, range(footer.num_row_groups)):
         facts += [group.num_rows, group.sorting_columns]
         for index in range(group.num_columns):
