@@ -5,11 +5,14 @@ from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
+from enum import Enum
 from pathlib import Path
 
 import pyarrow as pa
 
 from skyledger.pipeline.catalog_types import cast_column, check_cast
+from skyledger.pipeline.row_labels import drop_row_numbers
+from skyledger.specs.pipeline import REFERENCE_COLUMN
 from skyledger.tables.arrow import build_arrow_table
 from skyledger.tables.columns import NULL_TEXTS, SODIUM_SYMBOL, Column, Request, normalize_name
 from skyledger.tables.frames import check_frame_columns, check_position_name
@@ -18,14 +21,10 @@ from skyledger.tables.units import is_unit
 
 # In descending priority.
 _POSITION_NAMES = {"ra": ("ra", "ALPHA_J2000", "coord_ra"), "dec": ("dec", "DELTA_J2000", "coord_dec")}
-_REQUEST = Request(
-    frozenset(
-        normalize_name(name) for names in (*_POSITION_NAMES.values(), ["catalog_row"]) for name in names
-    ),
-    table_name=None,
-    read_all=True,
-    allow_short_rows=False,  # In a program's output, a short row means truncation.
+_KNOWN_NAMES = frozenset(
+    map(normalize_name, (*_POSITION_NAMES["ra"], *_POSITION_NAMES["dec"], REFERENCE_COLUMN))
 )
+_LABEL_COLUMN = "__index_level_0__"  # Arrow's name for the row labels of pandas.
 _GROUPED_NUMBER = r"^-?\d{1,3}([,.'\pZ]\d{3})*(\.\d+)?$"
 _DECIMAL_NUMBER = re.compile(r"-?[0-9]+\.[0-9]*(?:[eE][+-]?[0-9]{1,2})?")
 _WHOLE_NUMBER = re.compile(r"(-?[0-9]{1,20})\.0*|-?[0-9]+")
@@ -41,11 +40,29 @@ _OTHER_TYPES = (
 )
 
 
-def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None = None) -> pa.Table:
+class RowKey(Enum):
+    """The columns that a table must have, which identify its header."""
+
+    POSITION = "ra and dec, or catalog_row"
+    OBJECT = "those, or object_id"
+    NONE = "none, as in the table of an exposure or survey stage"
+
+
+def read_catalog(
+    path: str | Path, text_types: Mapping[str, pa.DataType] | None = None, row_key: RowKey = RowKey.POSITION
+) -> pa.Table:
     """`text_types` are column types for delimited text. Raises `ValueError` or `OSError`."""
     types = text_types or {}
-    text_names = frozenset(name for name in types if types[name] == pa.string())
-    table = read_requested_table(Path(path), replace(_REQUEST, text_names=text_names))
+    request = Request(
+        _KNOWN_NAMES | ({normalize_name("object_id")} if row_key is RowKey.OBJECT else set()),
+        table_name=None,
+        read_all=True,
+        is_output=True,
+        text_names=frozenset(name for name in types if types[name] == pa.string()),
+        requires_known_names=row_key is not RowKey.NONE,
+        declared_names=frozenset(types),
+    )
+    table = read_requested_table(Path(path), request)
     columns, position_names = list(table.columns), []
     for name, aliases in _POSITION_NAMES.items():
         matches = next(filter(None, (table.find_columns([alias]) for alias in aliases)), [])
@@ -62,12 +79,15 @@ def read_catalog(path: str | Path, text_types: Mapping[str, pa.DataType] | None 
         if not position_names:
             columns = [_check_marks(column, types.get(column.name), table.delimiter) for column in columns]
         columns = [
-            replace(column, data=_parse_texts(column, types.get(column.name), table.delimiter))
+            replace(
+                column,
+                name=column.name or ("" if index else _LABEL_COLUMN),
+                data=_parse_texts(column, types.get(column.name), table.delimiter),
+            )
             for index, column in enumerate(columns)
-            # An unnamed first column holds pandas's row labels, and a trailing delimiter adds an empty one.
-            if column.name or (index and any(column.values))
+            if column.name or any(column.values)  # A trailing delimiter adds an empty column.
         ]
-    return build_arrow_table(columns)
+    return drop_row_numbers(build_arrow_table(columns), types)
 
 
 def _check_marks(column: Column, declared_type: pa.DataType | None, delimiter: str) -> Column:

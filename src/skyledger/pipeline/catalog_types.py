@@ -10,6 +10,7 @@ import pyarrow as pa
 from skyledger.formats.catalog import ADDED_COLUMNS
 from skyledger.formats.leaf_columns import convert_durations, use_portable_types
 from skyledger.formats.numeric_types import find_rounded_integer
+from skyledger.pipeline.row_labels import drop_row_numbers
 from skyledger.specs.pipeline import StageSpec
 from skyledger.tables.arrow import build_arrow_table, extract_columns, get_column_metadata
 from skyledger.tables.units import compute_unit_scale
@@ -44,6 +45,7 @@ def cast_catalog(table: pa.Table, types: Mapping[str, pa.DataType]) -> pa.Table:
         return table
     if table.schema.metadata:
         table = build_arrow_table(extract_columns(table))
+    table = drop_row_numbers(table, types)
     for name in ("ra", "dec"):
         table = _convert_to_degrees(table, name)
     if not types:

@@ -93,8 +93,7 @@ def encode_schema(schema: pa.Schema, *, is_flat: bool = False) -> bytes:
     """
     defaults = {} if is_flat else _DEFAULT_METADATA
     fields = [
-        field.with_metadata(defaults.get(field.name, {}) | get_column_metadata(field))
-        for field in schema
+        field.with_metadata(defaults.get(field.name, {}) | get_column_metadata(field)) for field in schema
     ]
     sink = pa.BufferOutputStream()
     pq.write_metadata(pa.schema(fields), sink)

@@ -18,11 +18,11 @@ from skyledger.tables.range_indexes import list_range_indexes
 
 COLUMN_METADATA_KEYS = ("unit", "ucd", "description")
 COLUMNS_KEY = b"skyledger.columns.v1"  # In a catalog leaf's footer: that metadata as JSON, by column name.
+UNNAMED_INDEX = re.compile(r"__index_level_\d+__")  # Row labels of pandas, unless they are a range.
 
 _ASTROPY_KEY = b"table_meta_yaml"
 _VOPARQUET_KEY = b"IVOA.VOTable-Parquet.content"
 _FIELDS_KEY = b"skyledger.has_field_metadata"  # The table's annotations by column name may be stale.
-_UNNAMED_INDEX = re.compile(r"__index_level_\d+__")
 
 _Metadata = Mapping[bytes, bytes]
 _Annotations = dict[str, dict[str, str]]  # By column name, then by one of COLUMN_METADATA_KEYS.
@@ -38,7 +38,10 @@ def read_parquet(path: Path, request: Request) -> Table:
     columns = extract_columns(data if is_rewritten else _attach_leaf_metadata(data))
     names = [column.name for column in columns]
     if not is_serialized:
-        names = [name for name in dict.fromkeys(stored_names + names) if not _UNNAMED_INDEX.fullmatch(name)]
+        names = list(dict.fromkeys(stored_names + names))
+    if not request.is_output:
+        names = [name for name in names if not UNNAMED_INDEX.fullmatch(name)]
+        columns = [column for column in columns if not UNNAMED_INDEX.fullmatch(column.name)]
     return Table(path, names, [column for column in columns if request.select_names([column.name])])
 
 
@@ -99,13 +102,12 @@ def extract_columns(table: pa.Table) -> list[Column]:
         indexes = list_range_indexes(table)
     columns = []
     for field, data in zip(table.schema, table.columns, strict=True):
-        if not _UNNAMED_INDEX.fullmatch(field.name):  # Row labels, which pandas stores only after filtering.
-            declared = annotations.get(field.name, {}) | get_column_metadata(field)
-            if declared.get("datatype") == "string" and pa.types.is_binary(field.type):
-                # astropy declares all bytes as text, also those of a checksum.
-                with contextlib.suppress(pa.ArrowInvalid):
-                    data = data.cast(pa.string())
-            columns.append(Column(field.name, data, *(declared.get(key, "") for key in COLUMN_METADATA_KEYS)))
+        declared = annotations.get(field.name, {}) | get_column_metadata(field)
+        if declared.get("datatype") == "string" and pa.types.is_binary(field.type):
+            # astropy declares all bytes as text, also those of a checksum.
+            with contextlib.suppress(pa.ArrowInvalid):
+                data = data.cast(pa.string())
+        columns.append(_create_column(field.name, data, declared))
     return columns + indexes
 
 
@@ -177,9 +179,15 @@ def _reassemble_columns(table: pa.Table) -> list[Column]:
             declared = get_column_metadata(table.field(column.name))
             if _FIELDS_KEY not in table.schema.metadata:
                 declared = _get_annotation(column) | declared
-            values = (declared.get(key, "") for key in COLUMN_METADATA_KEYS)
-            columns[index] = Column(column.name, nullable_data.get(column.name, column.data), *values)
+            columns[index] = _create_column(
+                column.name, nullable_data.get(column.name, column.data), declared
+            )
     return columns
+
+
+def _create_column(name: str, data: Any, annotation: Mapping[str, str]) -> Column:
+    unit, ucd, description = (annotation.get(key, "") for key in COLUMN_METADATA_KEYS)
+    return Column(name, data, unit, ucd, description)
 
 
 def _get_annotation(column: Column) -> dict[str, str]:

@@ -3,7 +3,7 @@
 import math
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
@@ -64,9 +64,14 @@ class Request:
     known_names: frozenset[str]  # Normalized. They identify the header line and the table.
     table_name: str | None
     read_all: bool
-    allow_short_rows: bool
+    is_output: bool  # Whether a job wrote the file, so that a short row means truncation.
     text_names: frozenset[str] = frozenset()  # Columns that are declared as text.
     extra_names: re.Pattern[str] | None = None  # Matches more normalized names to read.
+    requires_known_names: bool = True  # Otherwise those may be absent, or values, and identify nothing.
+    declared_names: frozenset[str] = frozenset()  # All of an output's columns, if its stage declares them.
+
+    def with_known_names(self, names: Iterable[str]) -> "Request":
+        return replace(self, known_names=frozenset(map(normalize_name, names)) - {""})
 
     def count_matches(self, names: Iterable[str]) -> int:
         return sum(normalize_name(name) in self.known_names for name in names)
@@ -85,9 +90,13 @@ class Request:
             if self.table_name not in schemas:
                 raise TableChoiceError(f"there is no table {self.table_name!r} among {list(schemas)}")
             return self.table_name
-        scores = {
-            key: min(self.count_matches(names), sufficient_match_count) for key, names in schemas.items()
-        }
+        if self.requires_known_names:
+            scores = {
+                key: min(self.count_matches(names), sufficient_match_count) for key, names in schemas.items()
+            }
+        else:
+            declared = self.with_known_names(self.declared_names)
+            scores = {key: declared.count_matches(names) for key, names in schemas.items()}
         best_score = max(scores.values())
         if len(best_keys := [key for key, score in scores.items() if score == best_score]) > 1:
             raise TableChoiceError(f"the file has several matching tables: {best_keys}")

@@ -11,6 +11,7 @@ from pathlib import Path
 from skyledger.tables.columns import Column, Request, Table, check_query_status, clean_value
 from skyledger.tables.decimal_marks import check_decimal_marks
 from skyledger.tables.header import Header, find_header, is_numeric, is_other_header, is_unit_row, split_line
+from skyledger.tables.output_header import find_output_header
 
 # The csv module reads a smaller file in less time than pyarrow's import takes.
 MIN_VECTORIZED_BYTES = 1 << 20
@@ -23,13 +24,17 @@ _NUMBER = re.compile(r"[+-]?[.,]?\d[\d.,:eE+-]*")
 def read_delimited_text(path: Path, request: Request) -> Table:
     """Skip titles above the header. The first row below it may hold units, as in VizieR's tables."""
     with path.open(encoding="utf-8-sig", newline="") as file:
-        header = find_header(itertools.islice(file, _MAX_HEADER_LINE + 1), request)
-        table = (
-            _read_plain_rows(path, header, request) if path.stat().st_size >= MIN_VECTORIZED_BYTES else None
+        lines = itertools.islice(file, _MAX_HEADER_LINE + 1)
+        header = (
+            find_output_header(list(lines), request) if request.is_output else find_header(lines, request)
         )
+        # Without required names, the header's own identify another header further down.
+        row_request = request if request.requires_known_names else request.with_known_names(header.names)
+        is_large = path.stat().st_size >= MIN_VECTORIZED_BYTES
+        table = _read_plain_rows(path, header, row_request) if is_large else None
         if table is None:
             file.seek(0)
-            table = _RowReader(header, request).read_table(
+            table = _RowReader(header, row_request).read_table(
                 path, itertools.islice(file, header.line_number, None)
             )
     if header.delimiter == "," or b"," not in (contents := path.read_bytes()):
@@ -46,7 +51,7 @@ def _read_plain_rows(path: Path, header: Header, request: Request) -> Table | No
     import pyarrow.csv
 
     contents = path.read_bytes()
-    if header.has_ambiguous_mark:
+    if header.has_ambiguous_mark or header.unit_row:
         return None
     if header.delimiter == " " or f'{header.delimiter} "'.encode() in contents or contents.count(b'"') % 2:
         return None
@@ -87,12 +92,13 @@ class _RowReader:
         self._header = header
         self._request = request
         self._min_field_count = len(header.names)
-        if request.allow_short_rows:
+        if not request.is_output:
             self._min_field_count = max(header.known_indexes, default=0) + 1
         self._units: list[str] | None = None  # None until the first row or unit row.
         self._follows_header = True
         self._last_line = ""
         self._commented_row_line = 0
+        self._null_row_line = 0
         self._short_rows: dict[int, int] = {}  # Their field counts, by row index.
 
     def read_table(self, path: Path, lines: Iterable[str]) -> Table:
@@ -120,6 +126,11 @@ class _RowReader:
             raise ValueError(
                 f"line {self._commented_row_line} starts with '#', and could be a comment or a value of "
                 f"{names[0]!r}; delete the line, or put a numeric column first"
+            )
+        if self._null_row_line and len(line_numbers) > 1:
+            raise ValueError(
+                f"line {self._null_row_line} has no value, and could be a row of nulls or an empty line; "
+                "write NaN for a null, or delete the line"
             )
         if delimiter == " " and self._short_rows:
             self._check_omitted_fields(values, line_numbers)
@@ -158,11 +169,10 @@ class _RowReader:
     def _is_row(self, line_number: int, fields: list[str]) -> bool:
         names = self._header.names
         if not "".join(fields).strip("-"):
-            return False
+            return self._is_null_row(line_number, fields)
         is_comment = fields[0].startswith("#") and not _SPREADSHEET_ERROR.fullmatch(fields[0])
-        if (is_comment or not self._header.list_numeric_indexes(fields)) and self._read_header_line(
-            line_number, fields, is_comment
-        ):
+        is_data = self._header.list_numeric_indexes(fields) and fields != self._header.unit_row
+        if (is_comment or not is_data) and self._read_header_line(line_number, fields, is_comment):
             return False
         has_row_width = len(fields) >= self._min_field_count and not any(fields[len(names) :])
         if is_comment:
@@ -173,6 +183,22 @@ class _RowReader:
             raise ValueError(f"line {line_number} has {len(fields)} fields, but the header has {len(names)}")
         self._follows_header, self._units = False, self._units or [""] * len(names)
         return True
+
+    def _is_null_row(self, line_number: int, fields: list[str]) -> bool:
+        """pandas writes a row of NaN as bare delimiters, and a spreadsheet an empty line."""
+        if self._request.requires_known_names or not self._last_line.strip():
+            return False
+        if len(fields) != len(self._header.names) or max(map(len, fields)) > len("--"):  # A ruler.
+            return False
+        self._null_row_line = line_number
+        return True
+
+    def _is_unit_row(self, fields: list[str], is_comment: bool) -> bool:
+        if fields == self._header.unit_row:
+            return True
+        if self._request.is_output and not is_comment and self._units is None:
+            return False  # `find_output_header` has compared it with the rows below.
+        return is_unit_row(fields, self._header, self._request, is_comment=is_comment)
 
     def _read_header_line(self, line_number: int, fields: list[str], is_comment: bool) -> bool:
         """Return whether the line repeats the header or gives units."""
@@ -185,7 +211,7 @@ class _RowReader:
         if list(map(str.casefold, fields)) == list(map(str.casefold, names)):
             self._follows_header = True
             return True
-        if self._follows_header and is_unit_row(fields, header, self._request, is_comment=is_comment):
+        if self._follows_header and self._is_unit_row(fields, is_comment):
             if any(fields[len(names) :]) or (header.delimiter == " " and len(fields) < len(names)):
                 raise ValueError(
                     f"line {line_number} has {len(fields)} units for {len(names)} columns; "

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from skyledger.tables.columns import Request, check_query_status
 from skyledger.tables.units import DEGREES_PER_UNIT, is_unit
 
-_DELIMITERS = ",;\t| "
+DELIMITERS = ",;\t| "
 _NUMBER_START = re.compile(r"[+\-\N{MINUS SIGN}]?[.,]?\d")
 _NUMBER = re.compile(r"[-+.,:\d]+")
 _PROSE_WORDS = frozenset(
@@ -23,6 +23,7 @@ class Header(NamedTuple):
     names: list[str]
     known_indexes: list[int]  # Of the names that the request knows.
     is_comment: bool
+    unit_row: list[str] | None = None  # Set by `find_output_header`, if the first row below has units.
 
     @property
     def has_ambiguous_mark(self) -> bool:
@@ -67,7 +68,7 @@ def find_header(lines: Iterable[str], request: Request) -> Header:
         letters = re.sub(r"[\W_]+", "", line).casefold()
         if candidates and not any(name in letters for name in request.known_names):
             continue
-        for delimiter in _DELIMITERS:
+        for delimiter in DELIMITERS:
             names = split_line(line, delimiter)
             indexes = [index for index, name in enumerate(names) if request.count_matches([name])]
             candidates.append(Header(len(read_lines), delimiter, names, indexes, is_comment))

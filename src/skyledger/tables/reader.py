@@ -67,7 +67,7 @@ def read_table(
 ) -> Table:
     """Read those of `column_names` and `extra_names` that a user's file has, or all. Raises `InputError`."""
     known_names = frozenset(map(normalize_name, column_names)) - {""}
-    request = Request(known_names, table_name, read_all, allow_short_rows=True, extra_names=extra_names)
+    request = Request(known_names, table_name, read_all, is_output=False, extra_names=extra_names)
     try:
         return read_requested_table(path, request)
     except TableChoiceError as error:

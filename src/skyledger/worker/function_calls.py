@@ -181,7 +181,7 @@ class FunctionCall(SlotCall):
         }
 
     def _read_file(self, name: str, path: Path) -> Any:
-        return read_output_file(self._stage.config, isinstance(self.group.batch, PatchBatch), name, path)
+        return read_output_file(self._stage.config, self.group.batch, name, path)
 
     def _read_batch_files(self, returned: Any) -> BatchResult:
         result = returned if isinstance(returned, BatchResult) else BatchResult(returned)

@@ -11,8 +11,9 @@ import pyarrow as pa
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES
-from skyledger.pipeline.catalog_files import read_catalog
+from skyledger.pipeline.catalog_files import RowKey, read_catalog
 from skyledger.pipeline.catalog_types import resolve_column_types
+from skyledger.pipeline.jobs import Batch, ImageBatch, PatchBatch
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.procfs import maximize_oom_score
 from skyledger.system.streams import buffer_standard_output
@@ -27,7 +28,7 @@ LOCATING_BYTES_PER_ROW = 128  # The temporary arrays of `locate_rows`.
 
 def read_output_file(
     config: StageSpec,
-    has_catalog: bool,
+    batch: Batch,
     name: str,
     path: Path,
     check_table_size: Callable[[int], None] | None = None,
@@ -41,14 +42,20 @@ def read_output_file(
             raise ValueError(f"got {size} bytes; the limit is {MAX_OUTPUT_BYTES}")
         if size == config.max_file_bytes + 1:  # The writer has ignored the error of `RLIMIT_FSIZE`.
             raise ValueError(f"the file exceeds max_file_bytes = {config.max_file_bytes}")
-        if name in config.tables or (has_catalog and name == CATALOG_OUTPUT):
-            types = resolve_column_types(config, name)
+        if name in config.tables or (isinstance(batch, PatchBatch) and name == CATALOG_OUTPUT):
+            types, row_key = resolve_column_types(config, name), _get_row_key(batch, name)
             if check_table_size and is_larger_when_decoded(path, MAX_IN_PROCESS_TABLE_BYTES):
-                return _read_in_subprocess(path, types, check_table_size)
-            return _read_table(path, types)
+                return _read_in_subprocess(path, types, row_key, check_table_size)
+            return _read_table(path, types, row_key)
         return _read_pooled(path, size) if config.command and size >= MIN_POOLED_BYTES else path.read_bytes()
     except (OSError, ValueError) as error:
         raise OutputError(f"output {name!r}: {error}") from error
+
+
+def _get_row_key(batch: Batch, name: str) -> RowKey:
+    if isinstance(batch, PatchBatch):
+        return RowKey.POSITION if name == CATALOG_OUTPUT else RowKey.OBJECT
+    return RowKey.POSITION if isinstance(batch, ImageBatch) else RowKey.NONE
 
 
 def _read_pooled(path: Path, size: int) -> memoryview:
@@ -58,19 +65,22 @@ def _read_pooled(path: Path, size: int) -> memoryview:
     return buffer
 
 
-def _read_table(path: Path, types: dict[str, pa.DataType]) -> pa.Table:
+def _read_table(path: Path, types: dict[str, pa.DataType], row_key: RowKey) -> pa.Table:
     """A reader reports a changed value only as a warning, and any thread can replace the warning filters."""
     with monitor_filters() as monitor:
         try:
-            table = read_catalog(path, types)
+            table = read_catalog(path, types, row_key)
         except ValueError:
             if not monitor.has_changed:
                 raise
-    return _read_in_subprocess(path, types) if monitor.has_changed else table
+    return _read_in_subprocess(path, types, row_key) if monitor.has_changed else table
 
 
 def _read_in_subprocess(
-    path: Path, types: dict[str, pa.DataType], check_table_size: Callable[[int], None] | None = None
+    path: Path,
+    types: dict[str, pa.DataType],
+    row_key: RowKey,
+    check_table_size: Callable[[int], None] | None = None,
 ) -> pa.Table:
     script = f"import sys; sys.path[:] = sys.argv[1:]; from {__name__} import serve_read; serve_read()"
     command = [sys.executable, "-c", script, *map(str, sys.path)]
@@ -78,7 +88,7 @@ def _read_in_subprocess(
         assert process.stdin and process.stdout
         try:
             with process.stdin:
-                pickle.dump((path, types), process.stdin)
+                pickle.dump((path, types, row_key), process.stdin)
             if isinstance(reply := pickle.load(process.stdout), str):
                 raise ValueError(reply)
             if check_table_size:

@@ -226,7 +226,10 @@ def load_collection(documents: Mapping[str, bytes], patch_order: int = 0) -> Col
         return _load_version_1(documents, patch_order)
     settings = msgspec.json.decode(documents[SETTINGS_PATH], type=CollectionSettings)
     tables = {name: Table(name, settings, *_load_index(documents, name)) for name in settings.tables}
-    flat_tables = {name: FlatTable(name, *_load_index(documents, name), settings.has_flat_schemas) for name in settings.flat_tables}
+    flat_tables = {
+        name: FlatTable(name, *_load_index(documents, name), settings.has_flat_schemas)
+        for name in settings.flat_tables
+    }
     return Collection(settings, tables, flat_tables=flat_tables)
 
 

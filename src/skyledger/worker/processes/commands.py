@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from skyledger.pipeline import ExcludeJob, PatchBatch
+from skyledger.pipeline import ExcludeJob
 from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import CommandStage
 from skyledger.plan.arrays import IntArray
@@ -153,7 +153,7 @@ def _read_results(config: StageSpec, batch: Batch, directory: Path, log: str, by
         if name == LOG_OUTPUT:
             return log.encode()
         path = directory / config.get_file_name(name)
-        return read_output_file(config, isinstance(batch, PatchBatch), name, path, check_table_size)
+        return read_output_file(config, batch, name, path, check_table_size)
 
     def check_table_size(table_bytes: int) -> None:
         table_sizes.append(table_bytes)  # All of a job's tables are converted together.
