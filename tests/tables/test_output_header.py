@@ -48,7 +48,7 @@ def test_any_delimiter_and_header_give_the_same_table(read_text, delimiter, head
         ("band,quality\nH,good\n", {"band": ["H"], "quality": ["good"]}),
         ("band,zp\nH,\nJ,25\n", {"band": ["H", "J"], "zp": [None, 25]}),
         ("zp,seeing\n,\n", {"zp": [None], "seeing": [None]}),
-        ("id pair\nx a,b\ny 1,2\n", {"id": ["x", "y"], "pair": ["a,b", "1,2"]}),
+        ("id pair\nx low,high\ny 1,2\n", {"id": ["x", "y"], "pair": ["low,high", "1,2"]}),
         ("zero point\n25.5\n", {"zero point": [25.5]}),
         ("note\nthin clouds\nthick fog\n", {"note": ["thin clouds", "thick fog"]}),
         ("name,25%,2MASS\nx,1,2\n", {"name": ["x"], "25%": [1], "2MASS": [2]}),
