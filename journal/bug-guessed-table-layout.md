@@ -1,0 +1,18 @@
+# A job's text table lost rows and columns
+
+An independent tester (a model) of public bug reports found three cases in verified releases of b6e99315. A row named `ra` became the header, and 2 of 5 rows were published.
+A tab-separated table became one column. The first row of a file without a header became its names.
+
+**Cause.** The reader took the line and the delimiter with the most position names, and otherwise the first line and a comma. An exposure or survey table has no such names.
+Reading found more guesses: a first row such as `H,good` became units, a catalog of one row without a header became empty, a lone row of NaN and the labels of `describe()` were dropped,
+and positions chose among the tables of a FITS file.
+
+**Fix.** The worker tells the reader which names the stage requires. Without any, `tables/output_header.py` uses the declared columns, or else the file's structure.
+A line is skipped as a title or as units only if numbers below prove it. Anything else that is ambiguous fails the attempt, and declaring the columns resolves it.
+
+**Wrong guesses.** My first version accepted any text that starts with a digit as a number. The header of a file with semicolons and decimal commas then passed for a title of a comma-separated one.
+It also kept every line of bare delimiters as a row of nulls, which added rows to a file with trailing empty ones. Such a line is now a row only if it is the only one.
+
+**Cost.** Some files that were read correctly by chance are refused, such as a comment with as many fields as a header above text. Nothing can detect a missing header above rows of only text.
+
+**Test.** `tests/tables/test_output_header.py`, in which 1,500 random tables are read whole or refused.
