@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import os
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
@@ -30,6 +31,12 @@ PYTHON_HEADER = (
 _WAIT_NO_THREAD = 0x20000000
 
 requires_tracing = pytest.mark.skipif(bool(find_tracing_problem()), reason=find_tracing_problem())
+# Starts a program as a container runtime does.
+UNSHARE = "unshare --mount" + " --map-root-user" * bool(os.geteuid())
+requires_namespaces = pytest.mark.skipif(
+    subprocess.run(f"{UNSHARE} true", shell=True, capture_output=True).returncode != 0,
+    reason="this user cannot create a mount namespace",
+)
 
 
 @dataclasses.dataclass

@@ -13,8 +13,13 @@ import pytest
 
 from skyledger.software import digests, kernel, tracer
 from skyledger.software.recorder import Recorder
-from skyledger.software.system_calls import ARCHITECTURES, SYSTEM_CALLS, X86_64_WAITING_CALLS
-from tests.software.attempts import PAUSE, PYTHON_HEADER, requires_tracing
+from skyledger.software.system_calls import (
+    ARCHITECTURES,
+    SYSTEM_CALLS,
+    X86_64_TRANSFER_CALLS,
+    X86_64_WAITING_CALLS,
+)
+from tests.software.attempts import PAUSE, PYTHON_HEADER, UNSHARE, requires_namespaces, requires_tracing
 
 pytestmark = requires_tracing
 
@@ -53,6 +58,9 @@ BEHAVIOURS = {
     "handled-signal-in-wait": "py:import ctypes, select; poller = select.epoll(); signal.signal(signal.SIGALRM, lambda *_: 0)\n"
     "signal.setitimer(0, 0.05, 0.05); print(ctypes.CDLL(None).epoll_wait(poller.fileno(), ctypes.create_string_buffer(64), 1, -1))\n"
     "signal.setitimer(0, 0)",
+    "own-pidfd": "py:p = subprocess.Popen(['sleep', '5']); signal.pidfd_send_signal(os.pidfd_open(p.pid), 9); print(p.wait())",
+    "sender-exits-first": "py:signal.signal(15, lambda *_: print('handled')); signal.pthread_sigmask(signal.SIG_BLOCK, [15])\n"
+    "os.system(f'kill {os.getpid()}'); signal.pthread_sigmask(signal.SIG_UNBLOCK, [15])",
     "unset-pythonpath": f"unset PYTHONPATH; echo ${{PYTHONPATH:-default}}; {PRINT_PYTHONPATH.format('')}",
     "empty-pythonpath": f"PYTHONPATH= {PRINT_PYTHONPATH.format('')}",
     "long-pythonpath": f"PYTHONPATH=$(seq -s :/ 2000) {PRINT_PYTHONPATH.format('')}",
@@ -88,6 +96,110 @@ def test_outside_signal_to_only_a_subprocess_is_reported(site, number):
     source = f"sleep 20 & kill -9 $!; sleep 20 & {PAUSE}; wait; true"
     attempt = site.run_job(source, lambda pid: subprocess.run(["sh", "-c", f"kill -{number} {pid}"]))
     assert (attempt.exit_code, attempt.discard_reasons) == (0, [number.name])
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "timeout -s KILL 0.05 sleep 20",
+        "setsid sh -c 'sleep 20 & kill -9 -$$'",
+        f"{sys.executable} -Sc 'import os, signal; pid = os.fork() or signal.pause(); signal.pidfd_send_signal(os.pidfd_open(pid), 9)'",
+    ],
+    ids=["own_group", "other_group", "pidfd"],
+)
+def test_own_sigkill_does_not_explain_a_later_one(site, step):
+    attempt = site.run_job(f"{step}; sleep 20 & {PAUSE}; wait; true", lambda pid: os.kill(int(pid), 9))
+    assert (attempt.exit_code, attempt.discard_reasons) == (0, ["SIGKILL"])
+
+
+@requires_namespaces
+def test_outside_signal_into_a_mount_namespace_is_reported(site):
+    source = f"{UNSHARE} sh -c 'sleep 20 & {PAUSE}; wait; true'"
+    attempt = site.run_job(source, lambda pid: subprocess.run(["sh", "-c", f"kill {pid}"]))
+    assert (attempt.exit_code, attempt.discard_reasons) == (0, ["SIGTERM"])
+
+
+@requires_namespaces
+@pytest.mark.parametrize(
+    "step",
+    [
+        "sleep 20 & kill $!; wait",
+        "sleep 20 & kill -9 $!; wait",
+        "timeout -s KILL 0.05 sleep 20",
+        "sleep 20 & :",
+    ],
+)
+def test_own_signal_in_a_pid_namespace_is_not_reported(site, step):
+    attempt = site.run_job(f"{UNSHARE} --pid --fork sh -c '{step}; true'")
+    assert (attempt.exit_code, attempt.discard_reasons) == (0, [])
+
+
+# The helper signals the job whenever it sleeps in its call, and then lets that call make some progress.
+TRANSFER_SOURCE = """py:import hashlib, socket, time
+reader, writer = {channel}
+data, pid = os.urandom(1 << 20), os.getpid()
+{prepare}
+if not os.fork():
+    os.close(writer); received = b""
+    while part := os.read(reader, 200_000):
+        received += part
+        while len(received) < 500_000 and " S " not in Path(f"/proc/{{pid}}/stat").read_text(): time.sleep(0.001)
+        os.kill(pid, signal.{name})
+    print(received == data[: len(received)], len(received) == len(data)); sys.stdout.flush(); os._exit(0)
+count = {call}
+os.close(writer); os.wait(); print(count == len(data))
+"""
+SOCKET_PAIR = "(item.detach() for item in socket.socketpair())"
+PARTS = "[data[:100_000], b'', data[100_000:700_001], data[700_001:]]"
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="only x86-64 keeps a call's first argument")
+@pytest.mark.parametrize("uses_filter", [True, False])
+@pytest.mark.parametrize(
+    ("channel", "call", "name"),
+    [
+        ("os.pipe()", "os.write(writer, data)", "SIGCHLD"),
+        ("os.pipe()", "os.write(writer, data)", "SIGCONT"),
+        ("os.pipe()", f"os.writev(writer, {PARTS})", "SIGCHLD"),
+        (SOCKET_PAIR, "os.write(writer, data)", "SIGWINCH"),
+        (SOCKET_PAIR, "socket.socket(fileno=os.dup(writer)).send(data)", "SIGCHLD"),
+        (SOCKET_PAIR, f"socket.socket(fileno=os.dup(writer)).sendmsg({PARTS})", "SIGCHLD"),
+    ],
+    ids=["write", "sigcont", "writev", "socket_write", "send", "sendmsg"],
+)
+def test_ignored_signal_shortens_no_write(site, channel, call, name, uses_filter):
+    source = TRANSFER_SOURCE.format(channel=channel, prepare="", call=call, name=name)
+    assert site.run_job(source, uses_filter=uses_filter).output.split() == ["True"] * 3
+
+
+def test_handled_signal_shortens_a_write(site):
+    prepare = "signal.signal(signal.SIGWINCH, lambda *_: None)"
+    source = TRANSFER_SOURCE.format(
+        channel="os.pipe()", prepare=prepare, call="os.write(writer, data)", name="SIGWINCH"
+    )
+    assert site.run_job(source).output.split() == ["True", "False", "False"]
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="only x86-64 keeps a call's first argument")
+@pytest.mark.parametrize(
+    "call",
+    [
+        "os.read(os.open('/dev/urandom', 0), SIZE)",
+        "os.getrandom(SIZE)",
+        "reader.recv(SIZE, socket.MSG_WAITALL)",
+    ],
+)
+def test_ignored_signal_shortens_no_read(site, call):
+    source = f"""py:import socket, time
+SIZE, pid = 16 << 20, os.getpid()
+server = socket.create_server(("127.0.0.1", 0)); writer = socket.create_connection(server.getsockname())
+reader = server.accept()[0]
+if not (child_pid := os.fork()):
+    while True:
+        os.kill(pid, signal.SIGWINCH); time.sleep(0.001)
+        if {"recv" in call}: writer.sendall(bytes(1 << 20))
+print(len({call}) == SIZE); os.kill(child_pid, 9)"""
+    assert site.run_job(source).output == "True\n"
 
 
 @pytest.mark.parametrize(("names", "expected"), [(["TERM"], ["SIGTERM"]), (["STOP", "CONT"], [])])
@@ -192,7 +304,6 @@ def test_numbers_are_those_of_the_kernel_headers(machine, header):
 
 
 def test_numbers_of_waiting_calls_are_those_of_the_kernel_headers():
-    lines = ["#include <asm/unistd_64.h>", *(f"{name}=__NR_{name}" for name in X86_64_WAITING_CALLS)]
-    assert preprocess("\n".join(lines)).split() == [
-        f"{name}={number}" for name, number in X86_64_WAITING_CALLS.items()
-    ]
+    numbers = X86_64_WAITING_CALLS | X86_64_TRANSFER_CALLS
+    lines = ["#include <asm/unistd_64.h>", *(f"{name}=__NR_{name}" for name in numbers)]
+    assert preprocess("\n".join(lines)).split() == [f"{name}={number}" for name, number in numbers.items()]

@@ -182,6 +182,50 @@ def test_signal_counts_although_python_does_not_handle_it(install_script, direct
     assert any("SIGTERM" in (poll.problem or "") for poll in site.polls)
 
 
+STOP_HANDLER = "previous = signal.signal(number, lambda *_: requests.append(1))"
+
+
+@pytest.mark.parametrize(
+    ("number", "before", "after", "keys"),
+    [
+        (signal.SIGTERM, STOP_HANDLER, "", {}),
+        (signal.SIGUSR1, STOP_HANDLER, "", {}),
+        (signal.SIGTERM, STOP_HANDLER, "signal.signal(number, previous); signal.raise_signal(number)", {}),
+        (signal.SIGTERM, STOP_HANDLER, "", {"observe": False}),
+        (signal.SIGTERM, STOP_HANDLER, "", {"observe": False, "checks_exit_codes": True}),
+    ],
+    ids=["sigterm", "sigusr1", "raised_again", "unobserved", "untraced"],
+)
+def test_function_that_stops_early_at_a_signal_does_not_count(
+    install_function, directory, number, before, after, keys
+):
+    async def run_lease():
+        async with site.start_worker(1):
+            site.grant_lease(IMAGE_BLOCK, [0])
+            await wait_until(lambda: path.read_text().endswith("\n"))
+            pid, supervisor_pid = map(int, path.read_text().split())
+            if "checks_exit_codes" in keys:  # Without a tracer, only a signal to the whole pilot shows.
+                os.kill(supervisor_pid, number)
+                await wait_until(
+                    lambda: "ShdPnd:\t" + "0" * 16 in Path(f"/proc/{supervisor_pid}/status").read_text()
+                )
+                await wait_until(lambda: " S " in Path(f"/proc/{supervisor_pid}/stat").read_text())
+            os.kill(pid, number)
+            await site.wait_until_idle()
+
+    (path := directory / "pids").touch()
+    body = f"""
+        requests, number = [], {number}
+        {before}
+        pathlib.Path("{path}").write_text(f"{{os.getpid()}} {{SUPERVISOR_PID}}\\n")
+        while not requests: time.sleep(0.01)
+        {after}"""
+    header = "import signal; SUPERVISOR_PID = os.getppid()"
+    site = install_function(body, header=header, unchecked_inputs=(str(directory),), **keys)
+    uvloop.run(run_lease())
+    assert not site.completions and not site.failures
+
+
 @parametrize_kinds
 @pytest.mark.parametrize(
     ("target", "observe"), [(0, True), (1, True), (0, False)], ids=["subprocess", "parent", "unobserved"]

@@ -30,6 +30,7 @@ _GET_REGISTERS, _SET_REGISTERS, _PEEK_SIGNAL_INFORMATION = 0x4204, 0x4205, 0x420
 _MAX_PENDING_COUNT = 64
 _ERESTARTNOHAND = 514  # The kernel restarts the call, or returns EINTR if it runs a signal handler.
 _NT_PRSTATUS = 1
+_X86_64_INSTRUCTION_REGISTER, _X86_64_CALL_INSTRUCTION_BYTES = 16, 2
 _TRACE_OPTIONS = 0x1F  # `PTRACE_O_TRACE` SYSGOOD, FORK, VFORK, CLONE and EXEC.
 # Without its tracer, a filtered call would fail with ENOSYS. `PTRACE_O_EXITKILL` ends the process first.
 _FILTER_OPTIONS = 0x80 | 0x100000
@@ -159,9 +160,31 @@ class Ptrace:
         if is_restartable and self._registers[register] == -errno.EINTR:
             self._write_register(pid, register, -_ERESTARTNOHAND)
 
+    def read_registers(self, pid: int) -> list[int]:
+        self.read_call_number(pid)
+        return list(self._registers)
+
+    def repeat_call(self, pid: int, registers: list[int], number: int, arguments: tuple[int, ...]) -> None:
+        """Make an x86-64 thread, which had `registers` after a call, execute that instruction again."""
+        struct.pack_into(f"{len(registers)}q", self._registers, 0, *registers)
+        self._registers[_X86_64_INSTRUCTION_REGISTER] -= _X86_64_CALL_INSTRUCTION_BYTES
+        self._registers[self.architecture.result_register] = number
+        for index, value in zip(self.architecture.argument_registers, arguments, strict=False):
+            self._registers[index] = value
+        self._write_registers(pid)
+
+    def return_from_call(self, pid: int, registers: list[int], result: int) -> None:
+        struct.pack_into(f"{len(registers)}q", self._registers, 0, *registers)
+        self._registers[self.architecture.result_register] = result
+        self._write_registers(pid)
+
     def _write_register(self, pid: int, index: int, value: int) -> None:
         self.read_call_number(pid)
         self._registers[index] = value
+        self._write_registers(pid)
+
+    def _write_registers(self, pid: int) -> None:
+        self._vector[1] = self._register_bytes
         if self._request(_SET_REGISTERS, pid, _NT_PRSTATUS, self._vector_address):
             raise _build_error("ptrace")
 

@@ -41,6 +41,7 @@ class Architecture(NamedTuple):
     )  # The inode, mode and size, then the mtime and ctime as seconds and nanoseconds.
     calls: dict[int, SystemCall]
     restartable_numbers: frozenset[int]  # See `Ptrace.restart_interrupted_call`.
+    transfer_numbers: frozenset[int]  # See `transfers`.
 
 
 SYSTEM_CALLS = (
@@ -96,11 +97,12 @@ SYSTEM_CALLS = (
     SystemCall("listen", 50, 201, "socket"),
     SystemCall("accept", 43, 202, "socket"),
     SystemCall("accept4", 288, 242, "socket"),
-    SystemCall("kill", 62, 129, "sigkill", condition=(1, signal.SIGKILL)),
-    SystemCall("tkill", 200, 130, "sigkill", condition=(1, signal.SIGKILL)),
-    SystemCall("tgkill", 234, 131, "sigkill", condition=(2, signal.SIGKILL)),
-    SystemCall("rt_sigqueueinfo", 129, 138, "sigkill", condition=(1, signal.SIGKILL)),
-    SystemCall("pidfd_send_signal", 424, 424, "sigkill", condition=(1, signal.SIGKILL)),
+    SystemCall("kill", 62, 129, "signal", condition=(1, None)),
+    SystemCall("tkill", 200, 130, "signal", condition=(1, signal.SIGKILL)),
+    SystemCall("tgkill", 234, 131, "signal", condition=(2, signal.SIGKILL)),
+    SystemCall("rt_sigqueueinfo", 129, 138, "signal", condition=(1, None)),
+    SystemCall("pidfd_send_signal", 424, 424, "signal", condition=(1, None)),
+    SystemCall("rt_sigaction", 13, 134, "sigterm_action", condition=(0, signal.SIGTERM)),
     SystemCall("prctl", 157, 167, "death_signal", condition=(0, PR_SET_PDEATHSIG)),
     # These take or see a blocked signal, which causes no stop of its own.
     SystemCall("rt_sigtimedwait", 128, 137, "signal_wait"),
@@ -147,6 +149,14 @@ X86_64_WAITING_CALLS = {
     "sendmsg": 46,
     "sendmmsg": 307,
 }
+# A signal makes these return a part of the bytes that they would otherwise wait for.
+X86_64_TRANSFER_CALLS = {
+    "getrandom": 318,
+    **{
+        name: X86_64_WAITING_CALLS[name]
+        for name in ("read", "recvfrom", "write", "writev", "sendto", "sendmsg")
+    },
+}
 
 ARCHITECTURES = {
     "x86_64": Architecture(
@@ -160,6 +170,7 @@ ARCHITECTURES = {
         stat_layout=struct.Struct("8xQ8xI20xq32x4q"),
         calls={call.x86_64_number: call for call in SYSTEM_CALLS if call.x86_64_number is not None},
         restartable_numbers=frozenset(X86_64_WAITING_CALLS.values()),
+        transfer_numbers=frozenset(X86_64_TRANSFER_CALLS.values()),
     ),
     "aarch64": Architecture(
         audit_number=0xC00000B7,
@@ -173,5 +184,6 @@ ARCHITECTURES = {
         calls={call.aarch64_number: call for call in SYSTEM_CALLS if call.aarch64_number is not None},
         # This kernel decides on a restart before the stop, and has overwritten the first argument.
         restartable_numbers=frozenset(),
+        transfer_numbers=frozenset(),
     ),
 }

@@ -1,6 +1,6 @@
 """Handles the ptrace stops of a process tree, and passes its system calls to a `Recorder`.
 
-The tracer loads the import hook, and restarts the calls that only tracing has interrupted. It changes no
+The tracer loads the import hook, and completes the calls that only tracing has interrupted. It changes no
 other argument, result or signal. Its caller owns the wait loop.
 """
 
@@ -17,8 +17,9 @@ from skyledger.software.context import Context
 from skyledger.software.import_hook import inject_import_hook
 from skyledger.software.kernel import WAIT_FLAGS, Ptrace, Tracee, install_filter
 from skyledger.software.recorder import MARKER_PREFIX, Recorder, would_change_identity
-from skyledger.software.signals import SignalFindings, SignalMonitor
+from skyledger.software.signals import SignalFindings, SignalMonitor, has_handler
 from skyledger.software.system_calls import HIGHEST_REVIEWED_NUMBER, SystemCall
+from skyledger.software.transfers import Transfer, find_short_transfer
 
 __all__ = ["WAIT_FLAGS", "SignalTracer", "Tracer", "find_tracing_problem", "install_filter"]
 
@@ -33,6 +34,7 @@ class _Thread(Tracee):
     is_in_call = False  # Whether its next system call stop is an exit.
     handle_result: ResultHandler | None = None
     program_path = ""  # Of its latest `execve`.
+    transfer: Transfer | None = None
 
 
 class Tracer:
@@ -65,12 +67,7 @@ class Tracer:
             self._ptrace.resume(kernel.INTERRUPT, pid)
 
     def take_signal_findings(self) -> SignalFindings:
-        """A signal from this process is not from outside."""
         return self._signals.take_findings()
-
-    def expect_kills(self) -> None:
-        """Count no SIGKILL until the next `take_signal_findings`."""
-        self._signals.expect_kills()
 
     def handle_status(self, pid: int, status: int) -> None:
         """Call with each result of `waitpid`. It resumes a stopped tracee, and an error becomes a fact."""
@@ -89,7 +86,7 @@ class Tracer:
         if event == kernel.EVENT_STOP and stop_signal in _STOP_SIGNALS:
             request = kernel.LISTEN
         else:
-            stops_at_call = thread.handle_result or not self._uses_filter
+            stops_at_call = thread.handle_result or thread.transfer or not self._uses_filter
             request = kernel.CONTINUE_TO_CALL if stops_at_call else kernel.CONTINUE
         is_delivery = not event and stop_signal != kernel.SYSTEM_CALL_STOP
         self._ptrace.resume(request, pid, stop_signal if is_delivery else 0)
@@ -105,6 +102,9 @@ class Tracer:
         if event == kernel.EVENT_SECCOMP:
             if self._uses_filter:
                 thread.handle_result = self._enter_call(thread)
+        elif stop_signal == kernel.SYSTEM_CALL_STOP and thread.transfer:
+            if not thread.transfer.handle_call_stop():
+                thread.transfer = None
         elif stop_signal == kernel.SYSTEM_CALL_STOP:
             thread.is_in_call = not (self._uses_filter or thread.is_in_call)
             if thread.is_in_call:
@@ -117,14 +117,33 @@ class Tracer:
             self._finish_execution(thread)
         elif event in (kernel.EVENT_FORK, kernel.EVENT_VFORK):
             self._signals.add_process(self._ptrace.read_event_pid(pid), pid)
+        elif event == kernel.EVENT_STOP:  # Each thread of a tracee wakes for a SIGCONT.
+            self._complete_call(thread, signal.SIGSTOP)
         elif not event:
-            code, sender_pid = self._ptrace.read_signal_origin(pid)
-            self._signals.note_delivery(stop_signal, code, sender_pid, self._recorder.has_container)
-            self._ptrace.restart_interrupted_call(pid)
+            origin, is_shortened = self._ptrace.read_signal_origin(pid), True
+            try:
+                is_shortened = self._complete_call(thread, stop_signal)
+            finally:
+                self._signals.note_delivery(pid, stop_signal, *origin, only_runs_handler=not is_shortened)
+
+    def _complete_call(self, thread: _Thread, signal_number: int) -> bool:
+        """Return whether a read or write stays short, as it would without a tracer."""
+        if thread.transfer:
+            thread.transfer.finish()
+            thread.transfer = None
+        self._ptrace.restart_interrupted_call(thread.pid)
+        if not (transfer := find_short_transfer(self._ptrace, thread)):
+            return False
+        # The call itself raises the first two.
+        if signal_number in (signal.SIGPIPE, signal.SIGXFSZ) or has_handler(thread.pid, signal_number):
+            return True
+        transfer.start_call()
+        thread.transfer = transfer
+        return False
 
     def _finish_execution(self, thread: _Thread) -> None:
         """A thread that executes a program takes over the ID of its process's first thread."""
-        thread.handle_result, thread.is_in_call = None, not self._uses_filter
+        thread.handle_result, thread.transfer, thread.is_in_call = None, None, not self._uses_filter
         thread.close_memory()
         former_pid = self._ptrace.read_event_pid(thread.pid)
         program_path = self._threads[former_pid].program_path
@@ -174,8 +193,12 @@ class Tracer:
                 recorder.record_listing(thread, arguments[0])
             case "socket":
                 return functools.partial(recorder.record_socket_call, thread, kind, arguments)
-            case "sigkill":
-                self._signals.note_sigkill(kind.name, arguments[0])
+            case "signal":
+                self._signals.note_sent_signal(thread.pid, kind.name, arguments)
+            case "sigterm_action":
+                if arguments[1]:
+                    handler_address = int.from_bytes(thread.read_memory(arguments[1], 8), "little")
+                    self._signals.note_sigterm_action(thread.pid, handler_address)
             case "death_signal":
                 self._signals.note_death_signal(thread.pid, arguments[1])
             case "signal_wait":
@@ -197,20 +220,21 @@ class Tracer:
     def _note_awaited_signal(self, thread: _Thread, information_address: int, result: int) -> None:
         if result > 0 and information_address:
             data = thread.read_memory(information_address, kernel.SIGNAL_INFORMATION_BYTES)
-            self._signals.note_delivery(*kernel.decode_signal(data), self._recorder.has_container)
+            self._signals.note_delivery(thread.pid, *kernel.decode_signal(data))
         elif result > 0:
             self._signals.note_hidden_signals(1 << result - 1)
 
     def _note_pending_signals(self, thread: _Thread, _result: int) -> None:
         for information in self._ptrace.list_pending_signals(thread.pid):
-            self._signals.note_delivery(*information, self._recorder.has_container)
+            self._signals.note_delivery(thread.pid, *information)
 
 
 class SignalTracer(Tracer):
     """Sees only the signals of an unobserved job. No call that names a file stops, and no hook is loaded."""
 
     operations = (
-        "sigkill",
+        "signal",
+        "sigterm_action",
         "death_signal",
         "signal_wait",
         "signal_poll",
@@ -220,7 +244,8 @@ class SignalTracer(Tracer):
     )
 
     def _finish_execution(self, thread: _Thread) -> None:
-        thread.handle_result = None
+        thread.handle_result = thread.transfer = None
+        thread.close_memory()
         if (former_pid := self._ptrace.read_event_pid(thread.pid)) != thread.pid:
             self._remove_thread(former_pid, 0)
         link = f"/proc/{thread.pid}/exe"

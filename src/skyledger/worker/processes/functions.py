@@ -112,6 +112,7 @@ class FunctionProcess:
         can_keep_fork = self._isolates_calls and stage.is_stateless and stage.style is CallStyle.SYNC
         self._fork_reuse = ForkReuse() if can_keep_fork else None
         self._signal_names: list[str] = []  # Those from outside since the last reply.
+        self._has_only_own_handler = True  # Whether they only ran `Workspace.record_sigterm`.
         self._has_exceeded_file_limit = False
         self._config = key.pipeline.stages[key.stage_name].config
         self._stage_id = key.pipeline.spec.version, key.stage_name
@@ -202,6 +203,7 @@ class FunctionProcess:
         elif self._tracing_context:
             self.layers = (child.server.observation, report.observation, _NO_FACTS)
         self._signal_names += report.signals.outside_names
+        self._has_only_own_handler &= report.signals.has_only_first_handler
         self._has_exceeded_file_limit |= report.signals.has_exceeded_file_limit
         child.check_interference(report, self._config, log)
 
@@ -282,12 +284,12 @@ class FunctionProcess:
             raise InfrastructureError(self._signal_check.subprocess_problem)
 
     def _check_signals(self, child: ChildProcess, batch: ReplyBatch, log: str) -> None:
-        """A function without subprocesses ignores SIGTERM, so that its success counts during a drain."""
+        """A success counts during a drain if the job had no subprocess and cannot have noticed SIGTERM."""
         names, self._signal_names = self._signal_names, []
         has_error = any(
             item.results and item.results.failures | item.results.exclusions for item in batch.replies
         )
-        if batch.has_subprocess or has_error:
+        if batch.has_subprocess or has_error or not self._has_only_own_handler:
             check_outside_signals(names, child.name, log)
         has_exceeded_limit, self._has_exceeded_file_limit = self._has_exceeded_file_limit, False
         results = [item.results for item in batch.replies if item.results]

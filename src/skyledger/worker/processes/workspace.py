@@ -62,6 +62,9 @@ class Workspace:
         self._is_known_empty = False  # Whether it has been listed since then.
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)  # Before the current job.
         self.has_sigterm = False
+        self._has_own_sigterm = (
+            False  # Whether SIGTERM has reached `record_sigterm` as the installed handler.
+        )
         self.has_subprocess = False  # Whether a job has had one since the last reply.
         self.has_import_subprocess = False
         self.is_reusable = True
@@ -113,6 +116,7 @@ class Workspace:
 
     def record_sigterm(self, *_: object) -> None:
         self.has_sigterm = True
+        self._has_own_sigterm = signal.getsignal(signal.SIGTERM) == self.record_sigterm
 
     def _detect_subprocess(self) -> bool:
         """The kernel counts no child of a process that ignores SIGCHLD, so such a one may have had any."""
@@ -120,12 +124,12 @@ class Workspace:
         return has_reaped or has_children() or signal.getsignal(signal.SIGCHLD) is signal.SIG_IGN
 
     def check_faults(self) -> None:
-        """Raise `InfrastructureError` if the job may have ignored a failed write, or a terminated process."""
-        if self._detect_subprocess():
-            self.has_subprocess = True
-            if SignalFlag.is_set():
-                self.is_reusable = False
-                raise InfrastructureError("a termination signal reached the processes of a job")
+        """Raise `InfrastructureError` if the job may have ignored a failed write, or stopped at a signal."""
+        has_subprocess = self._detect_subprocess()
+        self.has_subprocess |= has_subprocess
+        if SignalFlag.is_set() and (has_subprocess or not self._has_own_sigterm):
+            self.is_reusable = False
+            raise InfrastructureError("a termination signal reached the processes of a job")
         if not self._is_directory_unused():
             check_free_space(self._worker_tmpdir)
 
