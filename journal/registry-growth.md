@@ -18,4 +18,4 @@ so "the log has a nonce of a non-member" refuses exactly the unsafe returns. A d
 
 The ledger's members stay the first three. Changing them would restart every voting site at once. A leader among the new nodes follows the ledger by RPC, as a site that does not vote does.
 The first build let a lone voting site grow too. Its second reader wiped two old nodes, within the budget of five, and the ledger never recovered; that is now refused.
-Rows that were spooled before the change are on two nodes until their blocks are accepted.
+Rows that were spooled before the change stayed on two nodes, which [lost done jobs](bug-grown-registry-loses-done-jobs.md).

@@ -11,9 +11,11 @@ from skyledger.deploy.health import check_members, check_sites
 from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.hosts import Host, RegistryHost
 from tests.simulation.invariants.files import RegistryDisk
+from tests.simulation.invariants.spool import _format_path
 from tests.simulation.scripting import count_done_jobs, start_campaign
-from tests.simulation.settings import FURTHER_SITES, LYRA, Settings
+from tests.simulation.settings import FURTHER_SITES, LYRA, ONLY_LYRA, Settings
 from tests.simulation.test_site_changes import record_exits
+from tests.simulation.test_spool import finish_without_loss, list_spool, spool_without_sealing
 
 pytestmark = pytest.mark.slow
 
@@ -127,6 +129,24 @@ def test_grown_registry_keeps_its_done_jobs_and_works_without_two_old_nodes(seed
         await cluster.verify_release(site)
 
     run_cluster(run_script, build_settings(seed, shares=(1,) * site_count, max_logged_row_bytes=0))
+
+
+def test_rows_from_before_the_growth_survive_the_loss_of_any_two_disks():
+    async def run_script(cluster):
+        await spool_without_sealing(cluster)
+        completions = cluster.monitor.spool.needed_completions
+        paths = [_format_path(each) for each in completions if min(each.spooled.holders).startswith(LYRA)]
+        resizing = await grow_registry(cluster, LYRA, Random(0))
+        hosts = resizing.old_hosts + resizing.new_hosts
+        assert min(sum(path in list_spool(host) for host in hosts) for path in paths) >= 3
+        lost_hosts = sorted(resizing.old_hosts, key=lambda host: len(list_spool(host)))[1:]
+        for host in lost_hosts:
+            host.wipe_disk()
+        for host in lost_hosts:
+            host.start()
+        await finish_without_loss(cluster)
+
+    run_cluster(run_script, build_settings(shares=ONLY_LYRA, max_logged_row_bytes=0))
 
 
 def test_generations_share_no_quorum_and_the_old_file_undoes_an_unfinished_resize():

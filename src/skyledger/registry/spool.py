@@ -2,7 +2,8 @@
 
 The completion's log entry names the holders. A holder restores its files from the others before it
 votes with a new nonce, and whenever it finds one missing, corrupt or unreadable. While a holder is down,
-the other nodes copy its files too, if they have space.
+the other nodes copy its files too, if they have space. In a grown registry, an added node also holds each
+file that only two of the initial nodes have.
 """
 
 import asyncio
@@ -56,6 +57,7 @@ class RowSpool:
         self._directory = directory
         self._group = group
         self._machine = machine
+        self._members = sorted([node, *group.peers])
         self._files: dict[SpoolFile, None] = {}  # An ordered set, so that the scrub starts with old files.
         self._extra_files: set[SpoolFile] = set()  # This process has copied them for a down holder.
         self._reported_files: set[SpoolFile] = set()  # This process may have issued receipts for them.
@@ -112,7 +114,7 @@ class RowSpool:
         if (spooled := completion.spooled) is None:
             return completion
         file = SpoolFile(completion.campaign, completion.block, completion.epoch, spooled.digest)
-        rows = await self._read_any_copy(file, list(spooled.holders))
+        rows = await self._read_any_copy(file, self._list_holders(spooled))
         return replace(completion, rows=rows, spooled=None)
 
     async def _spool_rows(self, _caller: Identity, completion: Completion) -> SpoolReceipt:
@@ -176,7 +178,7 @@ class RowSpool:
             self._silent_peers.discard(node)
             return bool(status.disk_failure) or not status.registry.is_voter
 
-        holders = {node for _, _, rows in self._iterate_rows() for node in rows.holders}
+        holders = {node for _, _, rows in self._iterate_rows() for node in self._list_holders(rows)}
         peers = [node for node in self._group.peers if node in holders]
         down_peers = itertools.compress(peers, await gather_results(map(is_down, peers)))
         self._down_since = {node: self._down_since.get(node, get_time()) for node in down_peers}
@@ -203,6 +205,13 @@ class RowSpool:
     def _is_intact(self, file: SpoolFile) -> bool:
         return file in self._files and file not in self._damaged_files
 
+    def _list_holders(self, rows: SpooledRows) -> list[str]:
+        """R12.11: the last nodes extend a majority of the initial nodes to one of all nodes."""
+        holders = list(rows.holders)
+        if (missing_count := len(self._members) // 2 + 1 - len(holders)) > 0:
+            holders += [node for node in self._members if node not in holders][-missing_count:]
+        return holders
+
     def _iterate_rows(self) -> Iterator[tuple[str, int, SpooledRows]]:
         for name, campaign in self._machine.campaigns.items():
             for block, progress in campaign.progress.items():
@@ -214,10 +223,10 @@ class RowSpool:
         return [
             (
                 SpoolFile(name, block, campaigns[name].ledger.records[block].epoch, rows.digest),
-                list(rows.holders),
+                holders,
             )
             for name, block, rows in self._iterate_rows()
-            if not nodes.isdisjoint(rows.holders)
+            if not nodes.isdisjoint(holders := self._list_holders(rows))
         ]
 
     async def _restore_file(self, file: SpoolFile, holders: list[str]) -> bool:
