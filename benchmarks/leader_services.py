@@ -80,7 +80,7 @@ class Stubs:
         await asyncio.sleep(ROUND_TRIP_S)
         if method is ledger.PROPOSE_COMMAND:
             return model.apply_proposal(request)
-        if method is ledger.READ_SEQUENCE:
+        if method is ledger.CONFIRM_POSITION:
             return model.ledger.ledger.sequence
         if method is operator.GET_NODE_STATUS or target != services.context.node:
             raise RpcError(ErrorCode.NOT_LEADER, f"{target} is a stub")

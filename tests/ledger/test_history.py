@@ -14,7 +14,7 @@ def build_machine(tokens: dict[int, int]) -> LedgerMachine:
 
 
 def contains_position(machine: LedgerMachine, sequence: int, token: int) -> bool:
-    return machine.history.contains_position(HistoryPosition(sequence, token), machine.ledger.sequence)
+    return machine.ledger.contains_position(HistoryPosition(sequence, token))
 
 
 def test_every_earlier_position_survives_a_snapshot():

@@ -116,7 +116,7 @@ MUTATIONS = [
         "R12.3", Peer, "has_acknowledged_read", ignore_join_read_sequence, "5", scripts.accumulate_read_acks
     ),
     Mutation("R12.3", Leader, "handle_new_nonce", keep_match_index, "5", scripts.accumulate_acks),
-    Mutation("R12.3", Log, "set_snapshot", drop_snapshot_nonces, "3", scripts.compact_nonce_entry),
+    Mutation("R12.3", Log, "set_snapshot", drop_snapshot_nonces, "3", scripts.compact_nonce_entry, "stalled"),
     Mutation("R12.4", RaftCore, "_can_promote", promote_without_nonce, "3", scripts.forget_term),
     Mutation("R12.4", RaftCore, "_can_promote", promote_before_commit, "3", scripts.forget_term),
     Mutation("R12.5", recovery, "is_final_frame", return_false, "3", scripts.tear_all_logs, "stalled"),

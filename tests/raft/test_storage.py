@@ -185,10 +185,11 @@ def test_empty_directory_stays_blank_and_cannot_be_initialized_afterwards():
 
 def test_other_format_version_is_refused_and_left_unchanged(monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(frames, "FORMAT_VERSION", 2)
+        patch.setattr("skyledger.raft.storage.FORMAT_VERSION", 3)
+        patch.setattr("skyledger.raft.frames.SNAPSHOT_FORMAT_VERSION", 3)
         node, _ = create_node([[("append", 1)]])
     files = node.disk.copy_contents()
-    with pytest.raises(InputError, match="version 2, expected 1"):
+    with pytest.raises(InputError, match="version 3, expected up to 2"):
         node.start_process()
     assert node.disk.copy_contents() == files
 

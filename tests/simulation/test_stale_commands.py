@@ -12,7 +12,7 @@ from skyledger.config.campaign import Policy
 from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.control import Cancel, DrainSite, Pause
-from skyledger.protocol.ledger import READ_SEQUENCE, LedgerDelta
+from skyledger.protocol.ledger import CONFIRM_POSITION, LedgerDelta
 from skyledger.registry.entries import Entry
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.ledger_link import COPY_TIMEOUT_S, LedgerLink
@@ -146,7 +146,7 @@ async def test_a_failover_keeps_a_frozen_view_that_is_older_than_the_copy(cluste
     records = await operator.get_records()
     # The site receives ledger entries, but cannot confirm its copy.
     cluster.fabric.refusals.append(
-        (lambda event: event.method is READ_SEQUENCE and NORTHMOOR in event.source, ErrorCode.UNAVAILABLE)
+        (lambda event: event.method is CONFIRM_POSITION and NORTHMOOR in event.source, ErrorCode.UNAVAILABLE)
     )
     cluster.heal_site(NORTHMOOR)
     async with asyncio.timeout(cluster.settings.liveness_timeout_s):

@@ -36,7 +36,7 @@ class LedgerFollower:
         if is_reload:
             self.ledger, self._may_be_restored = ledger, False
         has_known_campaigns = all(each.spec or each.name in ledger.campaigns for each in delta.campaigns)
-        if delta.sequence < ledger.sequence or not has_known_campaigns:
+        if not (ledger.is_prefix_of(delta) and has_known_campaigns):
             self._may_be_restored = True
         elif ledger.can_apply(delta):
             ledger.apply_delta(delta)

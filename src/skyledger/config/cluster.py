@@ -165,9 +165,7 @@ class ClusterConfig(Section, frozen=True, omit_defaults=True, dict=True):
     def list_ledger_nodes(self, site: str) -> list[str]:
         """Return the ledger's members in the order in which `site` should try them."""
         members = self.ledger_members
-        if site in members:
-            return [node for each in dict.fromkeys([site, *members]) for node in members[each]]
-        return interleave_nodes(members.values())
+        return interleave_nodes(members[each] for each in sorted(members, key=site.__ne__))
 
     def list_sites(self, first_site: str) -> list[str]:
         return list(dict.fromkeys([first_site, *self.sites]))

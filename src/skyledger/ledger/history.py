@@ -1,4 +1,4 @@
-"""R25: recognizes a site's copy of the ledger as a prefix of this ledger, however old the copy is."""
+"""R25: recognizes a copy of the ledger as a prefix of this one, however old the copy is."""
 
 import bisect
 
@@ -12,7 +12,8 @@ class LedgerHistory:
         self.first_positions = first_positions or []  # The entries before them have the token 0.
 
     def record_entry(self, position: HistoryPosition) -> None:
-        if position.leader_token != self._get_token(position.sequence):
+        is_new = self._count_positions(position.sequence) == len(self.first_positions)
+        if is_new and position.leader_token != self._get_token(position.sequence):
             self.first_positions.append(position)
 
     def contains_position(self, position: HistoryPosition, last_sequence: int) -> bool:
@@ -20,6 +21,13 @@ class LedgerHistory:
             position.sequence
         )
 
+    def list_positions(self, base_sequence: int) -> list[HistoryPosition]:
+        """Return the items that cover the entries from `base_sequence` on."""
+        return self.first_positions[max(self._count_positions(base_sequence) - 1, 0) :]
+
     def _get_token(self, sequence: int) -> int:
-        count = bisect.bisect_right(self.first_positions, sequence, key=lambda item: item.sequence)
+        count = self._count_positions(sequence)
         return self.first_positions[count - 1].leader_token if count else 0
+
+    def _count_positions(self, last_sequence: int) -> int:
+        return bisect.bisect_right(self.first_positions, last_sequence, key=lambda item: item.sequence)

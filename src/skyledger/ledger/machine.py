@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from skyledger.ledger import actions, membership, repeats, rules, succession
 from skyledger.ledger.campaign import Campaign
-from skyledger.ledger.history import LedgerHistory
 from skyledger.ledger.state import Ledger
 from skyledger.protocol import control
 from skyledger.protocol.codec import Codec, read_version
@@ -56,7 +55,6 @@ def _refuse_if_abandoned(campaign: Campaign) -> None:
 class LedgerMachine:
     def __init__(self) -> None:
         self.ledger = Ledger()
-        self.history = LedgerHistory()
         self.cluster_version = INITIAL_CLUSTER_VERSION  # The latest version of any entry.
         self._entry_version = 0  # Of the entry that is being applied.
         self._request_refusals: dict[bytes, str | None] = {}
@@ -68,7 +66,7 @@ class LedgerMachine:
         self._entry_version = read_version(data)
         self._raise_version(self._entry_version)
         self.ledger.sequence, self.ledger.leader_token = index, proposal.leader_token
-        self.history.record_entry(self.ledger.position)
+        self.ledger.history.record_entry(self.ledger.position)
         open_campaigns = self.ledger.list_open_campaigns()
         decision = self._decide_proposal(index, proposal)
         for campaign in open_campaigns:
@@ -80,17 +78,12 @@ class LedgerMachine:
         return decision
 
     def take_snapshot(self) -> bytes:
-        delta = replace(
-            self.ledger.build_delta(0),
-            request_refusals=self._request_refusals,
-            first_positions=self.history.first_positions,
-        )
+        delta = replace(self.ledger.build_delta(0), request_refusals=self._request_refusals)
         return SNAPSHOT_CODEC.encode(delta, self.cluster_version)
 
     def restore(self, snapshot: bytes) -> None:
         delta = SNAPSHOT_CODEC.decode(snapshot)
         self.ledger, self._request_refusals = Ledger(), delta.request_refusals
-        self.history = LedgerHistory(delta.first_positions)
         self.ledger.apply_delta(delta)
         self._raise_version(read_version(snapshot))
         self.on_change()

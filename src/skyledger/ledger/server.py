@@ -19,7 +19,6 @@ from skyledger.protocol.ledger import (
     CONFIRM_POSITION,
     PROPOSE_COMMAND,
     READ_CHANGES,
-    READ_SEQUENCE,
     READ_SITE_MODES,
     ChangeSite,
     CreateCampaign,
@@ -45,7 +44,6 @@ class LedgerServer:
         self._group = group
         self._machine = machine
         network.register_handler(PROPOSE_COMMAND, self._propose_command)
-        network.register_handler(READ_SEQUENCE, self._read_sequence)
         network.register_handler(CONFIRM_POSITION, self._confirm_position)
         network.register_handler(READ_CHANGES, self._read_changes)
         network.register_handler(READ_SITE_MODES, self._read_site_modes)
@@ -82,7 +80,8 @@ class LedgerServer:
                     self._check_sites([record.action.site])
                 if isinstance(record.action, SetReadable):
                     self._check_sites(list(record.action.sites))
-        return await self._append_proposal(proposal)
+        await self._check_position(caller, proposal.position)
+        return await self._append_proposal(replace(proposal, position=HistoryPosition()))
 
     async def _append_proposal(self, proposal: Proposal) -> Decision:
         proposal = replace(proposal, leader_token=self._group.leader_token)
@@ -124,14 +123,10 @@ class LedgerServer:
             return
         raise RpcError(ErrorCode.INVALID, problem)
 
-    async def _read_sequence(self, _caller: Identity, _request: None) -> int:
-        await self._group.confirm_leadership()
-        return self._machine.ledger.sequence
-
     async def _confirm_position(self, caller: Identity, position: HistoryPosition) -> int:
         """R25: only a current leader has every position of the history."""
         await self._group.confirm_leadership()
-        if not self._machine.history.contains_position(position, self._machine.ledger.sequence):
+        if not self._machine.ledger.contains_position(position):
             raise RpcError(
                 ErrorCode.REVOKED,
                 f"the copy of the ledger at {caller.site} has diverged from the voting sites' ledger, which "
@@ -139,13 +134,14 @@ class LedgerServer:
             )
         return self._machine.ledger.sequence
 
-    async def _read_changes(self, caller: Identity, position: HistoryPosition) -> LedgerChanges:
-        """Committed entries are final, so a delta needs no confirmed leadership, unlike a refusal."""
-        machine = self._machine
-        if not (
-            self._group.is_leader and machine.history.contains_position(position, machine.ledger.sequence)
-        ):
+    async def _check_position(self, caller: Identity, position: HistoryPosition) -> None:
+        """Committed entries are final, so only a refusal needs confirmed leadership."""
+        if not (self._group.is_leader and self._machine.ledger.contains_position(position)):
             await self._confirm_position(caller, position)
+
+    async def _read_changes(self, caller: Identity, position: HistoryPosition) -> LedgerChanges:
+        machine = self._machine
+        await self._check_position(caller, position)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CHANGES_HOLD_S):
                 while machine.ledger.sequence <= position.sequence:

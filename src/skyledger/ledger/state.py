@@ -3,6 +3,7 @@
 import math
 
 from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.history import LedgerHistory
 from skyledger.protocol.control import Rejoined, ResumeSite
 from skyledger.protocol.ledger import HistoryPosition, LedgerDelta, SiteModes
 
@@ -13,6 +14,7 @@ class Ledger:
     def __init__(self) -> None:
         self.sequence = 0
         self.leader_token = 0  # Of the entry at `sequence`.
+        self.history = LedgerHistory()  # A site's copy lacks the leaders before its first delta of version 6.
         self.site_modes = SiteModes()
         self.campaigns: dict[str, Campaign] = {}
 
@@ -65,14 +67,30 @@ class Ledger:
     def build_delta(self, base_sequence: int) -> LedgerDelta:
         campaigns = [campaign.build_delta(base_sequence) for campaign in self.campaigns.values()]
         return LedgerDelta(
-            base_sequence, self.sequence, self.site_modes, campaigns, leader_token=self.leader_token
+            base_sequence,
+            self.sequence,
+            self.site_modes,
+            campaigns,
+            leader_token=self.leader_token,
+            first_positions=self.history.list_positions(base_sequence),
         )
+
+    def contains_position(self, position: HistoryPosition) -> bool:
+        return self.history.contains_position(position, self.sequence)
+
+    def is_prefix_of(self, delta: LedgerDelta) -> bool:
+        """Return whether this copy is known to be in the history of the one that built `delta`."""
+        if self.sequence <= delta.sequence and self.leader_token == delta.leader_token:
+            return True
+        return LedgerHistory(delta.first_positions).contains_position(self.position, delta.sequence)
 
     def can_apply(self, delta: LedgerDelta) -> bool:
         return delta.base_sequence <= self.sequence < delta.sequence
 
     def apply_delta(self, delta: LedgerDelta) -> None:
         self.sequence, self.leader_token = delta.sequence, delta.leader_token
+        for position in delta.first_positions:
+            self.history.record_entry(position)
         self.site_modes = delta.site_modes
         for change in delta.campaigns:
             if change.spec is not None and change.name not in self.campaigns:

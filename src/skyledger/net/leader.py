@@ -26,10 +26,10 @@ class LeaderClient:
     """Remembers the last leader, follows redirections, and tries the nodes in turn."""
 
     def __init__(self, network: Network, nodes: Sequence[str], *, fallback: str | None = None) -> None:
-        """`fallback` is a nearby member to ask after a failure, instead of trying each node in turn."""
+        """After a failure, ask `fallback` instead of each node in turn. It must be the caller's own node."""
         self._network = network
         self._nodes = list(nodes)
-        self.fallback = fallback
+        self._fallback = fallback
         self.target = fallback or self._nodes[0]
 
     async def call_once(
@@ -51,7 +51,7 @@ class LeaderClient:
                     self.target = error.leader
                 else:
                     self.target = (
-                        self.fallback or self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
+                        self._fallback or self._nodes[(self._nodes.index(target) + 1) % len(self._nodes)]
                     )
             raise
 

@@ -22,10 +22,7 @@ LEADERLESS_POLL_INTERVAL_S = 30.0
 async def claim_formation(cluster: ClusterConfig, network: Network, stamp: Stamp) -> str | None:
     """Return what to wait for, unless the ledger lets the nodes with this `formation_token` form the site."""
     site, incarnation = network.identity.site, stamp.site_incarnation
-    # This node's own peers are not running yet.
-    ledger = LeaderClient(
-        network, [node for node in cluster.list_ledger_nodes(site) if cluster.nodes[node].site != site]
-    )
+    ledger = LeaderClient(network, cluster.list_ledger_nodes(site))  # A peer that has formed may lead it.
     try:
         record = (await ledger.call(READ_SITE_MODES, None, timeout_s=LEDGER_TIMEOUT_S)).get_record(site)
         if record.admits_incarnation(incarnation) and record.formation_token in ("", stamp.formation_token):

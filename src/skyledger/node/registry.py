@@ -118,7 +118,6 @@ class RegistryNode:
             cluster.get_incarnation(name),
             self.registry_group,
             self.ledger_group,
-            self.ledger,
             self.registry,
         )
         self._registry_server: RegistryServer | None = None  # A site that only votes has an empty registry.

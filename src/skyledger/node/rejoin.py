@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 from typing import Any
 
 from skyledger.config.cluster import ClusterConfig
-from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import Network, RpcError
 from skyledger.node.stamp import write_file
@@ -45,7 +45,6 @@ class RejoinMonitor:
         incarnation: int,
         registry_group: RaftGroup[Any],
         ledger_group: RaftGroup[Any] | None,
-        replica: LedgerMachine,
         registry: RegistryMachine,
     ) -> None:
         self.is_rejoining = True
@@ -57,7 +56,6 @@ class RejoinMonitor:
         self._is_ledger_blank = False
         self._registry_group = registry_group
         self._ledger_group = ledger_group
-        self._replica = replica
         self._registry = registry
 
     @property
@@ -118,25 +116,20 @@ class RejoinMonitor:
         await self._retrier.run_call(remove_files)
 
     async def _wait_for_copy(self) -> None:
-        sequence = await self._read_sequence()
-        has_copy = self._registry.site in self._cluster.sites  # Otherwise the site only votes.
-        while has_copy and self._registry.ledger.sequence < sequence:
+        """Wait for a copy that is in the ledger's history, with every decision before this node's start."""
+        while self._ledger_group and not self._ledger_group.has_applied_own_nonce:  # R12.4
             await asyncio.sleep(POLL_INTERVAL_S)
-        self.is_rejoining = False
-
-    async def _read_sequence(self) -> int:
-        """Return a sequence that covers every decision that preceded this node's start."""
-        if self._ledger_group:
-            while not self._ledger_group.has_applied_own_nonce:  # R12.4
-                await asyncio.sleep(POLL_INTERVAL_S)
-            return self._replica.ledger.sequence
+        has_copy = self._registry.site in self._cluster.sites  # Otherwise the site only votes.
         client = LeaderClient(self._network, self._cluster.list_ledger_nodes(self._registry.site))
+        required_sequence = math.inf if has_copy else 0
         while self.is_rejoining:
             with contextlib.suppress(RpcError):
                 position = self._registry.ledger.position
-                return await client.call(CONFIRM_POSITION, position, timeout_s=READ_TIMEOUT_S)
+                sequence = await client.call(CONFIRM_POSITION, position, timeout_s=READ_TIMEOUT_S)
+                if position.sequence >= (required_sequence := min(required_sequence, sequence)):
+                    self.is_rejoining = False
+                    return
             await asyncio.sleep(POLL_INTERVAL_S)
-        return 0
 
     async def _wait_for_peers(self) -> None:
         """Only a voter has the peers' log, which they lose if they are restored next."""

@@ -138,6 +138,13 @@ Command = (
 )
 
 
+class HistoryPosition(Message, frozen=True):
+    """Identifies the ledger's log up to one command."""
+
+    sequence: int = 0
+    leader_token: int = 0
+
+
 class Proposal(Message, frozen=True):
     """One entry of the ledger's log."""
 
@@ -146,13 +153,8 @@ class Proposal(Message, frozen=True):
     command: Command
     leader_token: Annotated[int, AddedIn(5)] = 0  # The ledger's leader sets it to `RaftGroup.leader_token`.
     site_incarnation: Annotated[int, AddedIn(5)] = 0
-
-
-class HistoryPosition(Message, frozen=True):
-    """Identifies the ledger's log up to one command."""
-
-    sequence: int = 0
-    leader_token: int = 0
+    # Of the proposer's copy. The ledger's leader checks it, and resets it before it logs the entry.
+    position: Annotated[HistoryPosition, AddedIn(6)] = HistoryPosition()
 
 
 class Decision(Message, frozen=True):
@@ -235,7 +237,7 @@ class LedgerDelta(Message, frozen=True, tag="ledger"):
     # Only in a site's log. Random, so that stores can tell this entry from those of an undone history.
     history_token: Annotated[int, AddedIn(5)] = 0
     leader_token: Annotated[int, AddedIn(5)] = 0  # Of the entry at `sequence`.
-    # Only in the ledger's own snapshots: the first position of each leader.
+    # The first position of each leader from `base_sequence` on. In a site's log only from version 6.
     first_positions: Annotated[list[HistoryPosition], AddedIn(5)] = []
 
 
@@ -245,9 +247,8 @@ class LedgerChanges(Message, frozen=True):
 
 
 _REGISTRY = (Role.REGISTRY,)
+# R25: these three fail with REVOKED if the ledger's history lacks the position.
 PROPOSE_COMMAND = Method("ledger.propose", Proposal, Decision, _REGISTRY, _REGISTRY)
-READ_SEQUENCE = Method("ledger.read_sequence", type(None), int, _REGISTRY, _REGISTRY)
-# R25: both fail with REVOKED if the ledger's history lacks the position.
 CONFIRM_POSITION = Method("ledger.confirm_position", HistoryPosition, int, _REGISTRY, _REGISTRY)
 READ_CHANGES = Method(
     "ledger.read_changes",

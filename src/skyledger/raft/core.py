@@ -15,7 +15,7 @@ from skyledger.raft.election import Election
 from skyledger.raft.errors import InvariantError
 from skyledger.raft.follower import Follower
 from skyledger.raft.leader import Leader
-from skyledger.raft.log import Payload, Snapshot, StoredPayloads
+from skyledger.raft.log import Payload, StoredPayloads
 from skyledger.raft.messages import (
     CandidacyNotice,
     DivergenceRejection,
@@ -161,7 +161,7 @@ class RaftCore:
         if index > log.snapshot.index:
             offsets = range(0, len(data), chunk_bytes)
             chunks = [Payload(data[offset : offset + chunk_bytes]) for offset in offsets]
-            log.set_snapshot(Snapshot(index, log.get_term(index), log.collect_nonces(index), chunks))
+            log.set_snapshot(log.build_snapshot(index, chunks))
 
     def list_awaited_nodes(self) -> list[str]:
         """Return the silent nodes whose absence prevents an election."""
@@ -212,7 +212,7 @@ class RaftCore:
         return (
             isinstance(message.body, DivergenceRejection)
             or self._diverged_nonces.get(message.sender) == message.nonce
-            or self.state.contradicts_fingerprint(message.fingerprint)
+            or self.state.contradicts_message(message)
         )
 
     def _reject_diverged_sender(self, message: Message) -> None:

@@ -2,13 +2,15 @@
 
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from typing import Annotated
 
 import msgspec
 
 from skyledger.raft.errors import SyncFailedError
-from skyledger.raft.messages import Nonces
+from skyledger.raft.messages import Fingerprint, Nonces
 from skyledger.raft.quorum import Status
 from skyledger.raft.state import HardState
+from skyledger.specs.stored import AddedIn
 from skyledger.system.disk import Disk, has_file, is_out_of_descriptors
 
 SEGMENT = "segment"
@@ -39,6 +41,7 @@ class SnapshotRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknow
     index: int
     term: int
     nonces: Nonces
+    history: Annotated[list[Fingerprint], AddedIn(2)] = []  # 2 is the frame's version.
 
 
 class RuntimeRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

@@ -81,7 +81,9 @@ class Follower:
             if len(self._chunks) < request.chunk_count:
                 self._send_reply(ChunkReply(request.generation, len(self._chunks), has_gap))
                 return
-            self._install_snapshot(Snapshot(request.index, request.term, request.nonces, self._chunks))
+            self._install_snapshot(
+                Snapshot(request.index, request.term, request.nonces, self._chunks, request.history)
+            )
             self._chunks = []
         self._received_index = max(self._received_index, request.index)
         self.send_ack()

@@ -21,6 +21,7 @@ from skyledger.system.errors import InputError
 
 MAGIC = b"SKRF"
 FORMAT_VERSION = 1
+SNAPSHOT_FORMAT_VERSION = 2
 FIELDS = struct.Struct("<4sIQQQ")  # Magic, version, metadata size, payload size, metadata checksum.
 HEADER_BYTES = FIELDS.size + 8  # The fields and their checksum.
 MAX_JOINED_BYTES = 64 << 10  # Up to this mean payload size, a copy costs less than a system call each.
@@ -49,13 +50,18 @@ class Frame(Generic[RecordT]):
 
 
 def write_frame(
-    file: File, path: str, offset: int, record: RecordT, payloads: Sequence[bytes] = ()
+    file: File,
+    path: str,
+    offset: int,
+    record: RecordT,
+    payloads: Sequence[bytes] = (),
+    version: int = FORMAT_VERSION,
 ) -> Frame[RecordT]:
     table = [(len(data), compute_checksum(data)) for data in payloads]
     metadata = msgspec.msgpack.encode(Metadata(msgspec.Raw(msgspec.msgpack.encode(record)), table))
     checksum = compute_checksum(metadata)
     payload_size = sum(size for size, _ in table)
-    fields = FIELDS.pack(MAGIC, FORMAT_VERSION, len(metadata), payload_size, checksum)
+    fields = FIELDS.pack(MAGIC, version, len(metadata), payload_size, checksum)
     parts = [fields + _compute_header_checksum(fields, offset) + metadata, *payloads]
     locations = _locate_payloads(path, offset + len(parts[0]), table)
     if payload_size <= MAX_JOINED_BYTES * len(payloads):
@@ -128,8 +134,10 @@ def _read_header(file: File, path: str, offset: int) -> Header | None:
     if data[FIELDS.size :] != _compute_header_checksum(fields, offset):
         return None
     magic, version, metadata_size, payload_size, metadata_checksum = FIELDS.unpack(fields)
-    if (magic, version) != (MAGIC, FORMAT_VERSION):
-        raise InputError(f"{path}: unsupported frame format version {version}, expected {FORMAT_VERSION}")
+    if magic != MAGIC or version > SNAPSHOT_FORMAT_VERSION:
+        raise InputError(
+            f"{path}: unsupported frame format version {version}, expected up to {SNAPSHOT_FORMAT_VERSION}"
+        )
     return Header(metadata_size, metadata_checksum, offset + HEADER_BYTES + metadata_size + payload_size)
 
 

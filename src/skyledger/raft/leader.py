@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from skyledger.raft.log import Entry, Payload
+from skyledger.raft.log import HISTORY_MARK, Entry, Payload
 from skyledger.raft.messages import Ack, FollowerReply, Heartbeat, Message, Nonces
 from skyledger.raft.quorum import Status
 from skyledger.raft.replication import ReplicationStream, Transfer
@@ -126,7 +126,7 @@ class Leader:
         return self._state.membership.has_quorum(replies)
 
     def _append_nonces(self, nonces: Nonces) -> int:
-        return self._state.log.append_entry(Entry(self._state.term, Payload(b""), nonces))
+        return self._state.log.append_entry(Entry(self._state.term, Payload(HISTORY_MARK), nonces))
 
     def _create_peer(self, name: str, join_index: int) -> Peer:
         stream = ReplicationStream(self._state, name, join_index - 1)

@@ -9,6 +9,9 @@ import msgspec
 from skyledger.raft.messages import Fingerprint, Nonces
 
 ENTRY_OVERHEAD_BYTES = 64  # Makes byte limits bound the number of tiny entries too.
+# The payload of an entry with nonces. Builds whose snapshots have no `history` left it empty.
+HISTORY_MARK = b"\x01"
+MAX_HISTORY_LENGTH = 100_000  # Elections and cold starts, at about 20 bytes each.
 
 
 class Location(msgspec.Struct, frozen=True, gc=False):
@@ -39,6 +42,12 @@ class Snapshot(msgspec.Struct, frozen=True):
     term: int = 0
     nonces: Nonces = {}
     chunks: list[Payload] = []
+    history: list[
+        Fingerprint
+    ] = []  # At each index where more than the index changes. Empty before version 2.
+
+    def list_fingerprints(self) -> list[Fingerprint]:
+        return list(self.history) or [Fingerprint(self.index, self.term, _digest_nonces(self.nonces))]
 
 
 class LogUpdate(msgspec.Struct, frozen=True):
@@ -59,7 +68,7 @@ class Log:
         self._entries: list[Entry] = []
         self._cumulative_bytes = [0]  # One item for the snapshot's index, then one per entry.
         self._nonces_by_index: dict[int, Nonces] = {}
-        self._nonce_digests: dict[int, int] = {}  # By the ascending indexes of the entries with nonces.
+        self.history = snapshot.list_fingerprints()  # Up to `last_index`.
         for entry in entries:
             self.append_entry(entry)
         self.durable_index = self._submitted_index = self.last_index
@@ -115,17 +124,21 @@ class Log:
         return nonces
 
     def compute_fingerprint(self, index: int) -> Fingerprint:
-        """`index` must not precede the snapshot."""
-        digests = (digest for start, digest in reversed(self._nonce_digests.items()) if start <= index)
-        return Fingerprint(index, self.get_term(index), next(digests, _digest_nonces(self.snapshot.nonces)))
+        """`index` must not precede `history`."""
+        return _find_fingerprint(self.history, index)
+
+    def build_snapshot(self, index: int, chunks: list[Payload]) -> Snapshot:
+        history = self.history[: _count_fingerprints(self.history, index)][-MAX_HISTORY_LENGTH:]
+        return Snapshot(index, self.get_term(index), self.collect_nonces(index), chunks, history)
 
     def append_entry(self, entry: Entry) -> int:
         self._entries.append(entry)
         self._cumulative_bytes.append(self._cumulative_bytes[-1] + entry.payload.size + ENTRY_OVERHEAD_BYTES)
         if entry.nonces is not None:
             self._nonces_by_index[self.last_index] = entry.nonces
-        if entry.nonces:
-            self._nonce_digests[self.last_index] = _digest_nonces(self.collect_nonces(self.last_index))
+        if entry.nonces:  # Every term starts with such an entry.
+            digest = _digest_nonces(self.collect_nonces(self.last_index))
+            self.history.append(Fingerprint(self.last_index, entry.term, digest, entry.payload.size > 0))
         return self.last_index
 
     def truncate_after(self, index: int) -> None:
@@ -133,6 +146,7 @@ class Log:
         del self._cumulative_bytes[index - self.snapshot.index + 1 :]
         self.durable_index = min(self.durable_index, index)
         self._submitted_index = min(self._submitted_index, index)
+        del self.history[_count_fingerprints(self.history, index) :]
         self._prune_nonces()
 
     def set_snapshot(self, snapshot: Snapshot) -> None:
@@ -141,6 +155,7 @@ class Log:
         del self._entries[:entry_count]
         del self._cumulative_bytes[:entry_count]
         self.snapshot = snapshot
+        self.history[: _count_fingerprints(self.history, snapshot.index)] = snapshot.list_fingerprints()
         self._prune_nonces()
 
     def start_update(self) -> LogUpdate:
@@ -166,9 +181,22 @@ class Log:
             for index, nonces in self._nonces_by_index.items()
             if self.snapshot.index < index <= self.last_index
         }
-        self._nonce_digests = {
-            index: digest for index, digest in self._nonce_digests.items() if index in self._nonces_by_index
-        }
+
+
+def contradicts_history(history: list[Fingerprint], fingerprint: Fingerprint) -> bool:
+    """R12.9: both are committed, and `history` is that of a log which reaches `fingerprint.index`."""
+    if fingerprint.index < history[0].index:
+        # An earlier build, which marked no entry, has compacted the index, or it is too old to be proved.
+        return fingerprint.is_marked or fingerprint.term > history[0].term
+    return fingerprint != _find_fingerprint(history, fingerprint.index)
+
+
+def _find_fingerprint(history: list[Fingerprint], index: int) -> Fingerprint:
+    return msgspec.structs.replace(history[_count_fingerprints(history, index) - 1], index=index)
+
+
+def _count_fingerprints(history: list[Fingerprint], last_index: int) -> int:
+    return bisect_right(history, last_index, key=lambda item: item.index)
 
 
 def _digest_nonces(nonces: Nonces) -> int:

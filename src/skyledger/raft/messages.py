@@ -21,12 +21,13 @@ class LogSummary(msgspec.Struct, frozen=True):
     is_blank: bool = False
 
 
-class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Fingerprint(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """Identifies a log up to `index`. Logs that ran separately can have equal terms, but not equal nonces."""
 
     index: int = 0
     term: int = 0
     nonce_digest: int = 0
+    is_marked: bool = False  # The latest entry with nonces has `HISTORY_MARK`.
 
 
 class _Body(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -71,6 +72,11 @@ class SnapshotChunk(_Body, frozen=True):
     nonces: Nonces
     chunk_index: int
     chunk_count: int
+    history: list[Fingerprint] = []  # Only with the last chunk.
+
+    @property
+    def is_last(self) -> bool:
+        return self.chunk_index + 1 >= self.chunk_count
 
 
 class Ack(_Body, frozen=True):

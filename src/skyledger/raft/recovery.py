@@ -189,7 +189,8 @@ def _load_snapshot(directory: GroupDirectory, index: int) -> Snapshot:
         frame = read_frame(file, path, 0, SnapshotRecord)
     if frame.record.index != index:
         raise CorruptionError(f"{path}: holds the snapshot of index {frame.record.index}")
-    return Snapshot(index, frame.record.term, frame.record.nonces, list(map(Payload, frame.locations)))
+    record = frame.record
+    return Snapshot(index, record.term, record.nonces, list(map(Payload, frame.locations)), record.history)
 
 
 def _replay_frames(snapshot: Snapshot, frames: Sequence[Frame[LogRecord]]) -> list[Entry]:

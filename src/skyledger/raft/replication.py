@@ -6,6 +6,8 @@ empty probe follows the payloads on their connection each tick, and a follower t
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from skyledger.raft.log import Entry, Payload
 from skyledger.raft.messages import (
     Ack,
@@ -108,4 +110,4 @@ class ReplicationStream:
             chunk_index,
             len(snapshot.chunks),
         )
-        return request, chunks
+        return replace(request, history=snapshot.history) if request.is_last else request, chunks

@@ -2,8 +2,8 @@
 
 import msgspec
 
-from skyledger.raft.log import Entry, Log, LogUpdate, Snapshot
-from skyledger.raft.messages import Body, Fingerprint, Message, Nonces
+from skyledger.raft.log import Entry, Log, LogUpdate, Snapshot, contradicts_history
+from skyledger.raft.messages import Body, Message, Nonces, SnapshotChunk
 from skyledger.raft.nonces import get_incarnation
 from skyledger.raft.quorum import Membership, Status
 from skyledger.raft.settings import Limits, Timing
@@ -86,12 +86,18 @@ class NodeState:
                     raise NodeReplacedError(node, incarnation)
                 self.known_nonces[node] = nonce
 
-    def contradicts_fingerprint(self, fingerprint: Fingerprint) -> bool:
-        """R12.9: of two nodes, the one with the higher commit index can compare their committed entries."""
-        if fingerprint.index < self.log.snapshot.index:
-            return fingerprint.term > self.log.snapshot.term
-        is_committed = fingerprint.index <= self.commit_index
-        return is_committed and fingerprint != self.log.compute_fingerprint(fingerprint.index)
+    def contradicts_message(self, message: Message) -> bool:
+        """R12.9: of two nodes, the one with the higher commit index can compare their committed entries.
+
+        So can the receiver of a snapshot, which may replace its log before the leader has heard from it.
+        """
+        if message.fingerprint.index <= self.commit_index:
+            return contradicts_history(self.log.history, message.fingerprint)
+        body = message.body
+        if isinstance(body, SnapshotChunk) and body.is_last and self.commit_index <= body.index:
+            history = Snapshot(body.index, body.term, body.nonces, history=body.history).list_fingerprints()
+            return contradicts_history(history, self.log.compute_fingerprint(self.commit_index))
+        return False
 
     def build_message(self, target: str, body: Body, echo: int | None = None) -> Message:
         fingerprint = self.log.compute_fingerprint(self.commit_index)

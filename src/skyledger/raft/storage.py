@@ -17,7 +17,15 @@ from skyledger.raft.directory import (
     get_runtime_path,
 )
 from skyledger.raft.errors import CorruptionError, SyncFailedError
-from skyledger.raft.frames import Frame, RecordT, open_required_file, read_frame, write_frame
+from skyledger.raft.frames import (
+    FORMAT_VERSION,
+    SNAPSHOT_FORMAT_VERSION,
+    Frame,
+    RecordT,
+    open_required_file,
+    read_frame,
+    write_frame,
+)
 from skyledger.raft.log import Payload, Snapshot, StoredPayloads
 from skyledger.raft.nonces import build_nonce, get_incarnation
 from skyledger.raft.quorum import Status
@@ -247,7 +255,7 @@ class LogStorage:
         if snapshot.index == self._snapshot_index:
             return []
         path = self._directory.get_path(SNAPSHOT, snapshot.index)
-        record = SnapshotRecord(snapshot.index, snapshot.term, snapshot.nonces)
+        record = SnapshotRecord(snapshot.index, snapshot.term, snapshot.nonces, snapshot.history)
         frame = _store_frame(self._directory, path, 0, record, snapshot.chunks)
         return list(zip(snapshot.chunks, frame.locations, strict=True))
 
@@ -301,7 +309,8 @@ def _store_frame(
     with closing(open_required_file(disk, path) if offset else disk.open_file(path, create=True)) as file:
         if file.get_size() < offset:
             raise CorruptionError(f"{path}: file is shorter than the {offset} bytes written to it")
-        frame = write_frame(file, path, offset, record, contents)
+        version = SNAPSHOT_FORMAT_VERSION if isinstance(record, SnapshotRecord) else FORMAT_VERSION
+        frame = write_frame(file, path, offset, record, contents, version)
         try:
             with convert_sync_error(path):
                 file.sync()

@@ -1,6 +1,6 @@
 """Copies the ledger into the site's log, and carries the site's commands to the ledger.
 
-A voting site copies from the leader's own replica, and any other site from the ledger's leader (R25).
+The site's leader copies from its own replica if it has one, and otherwise from the ledger's leader (R25).
 """
 
 import asyncio
@@ -15,12 +15,11 @@ from msgspec.structs import replace
 
 from skyledger.ledger.machine import LedgerMachine
 from skyledger.net.leader import LeaderClient
-from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, ReplyT, RpcError
+from skyledger.net.rpc import CONTROL_LANE, ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.ledger import (
     CONFIRM_POSITION,
     PROPOSE_COMMAND,
     READ_CHANGES,
-    READ_SEQUENCE,
     Command,
     Decision,
     HistoryPosition,
@@ -51,7 +50,6 @@ class LedgerLink:
         self._replica = replica
         nodes = context.cluster.list_ledger_nodes(context.site)
         self._client = LeaderClient(context.network, nodes, fallback=context.node if replica else None)
-        self._divergence: str | None = None  # Why the ledger refused the position of the site's copy.
         self._confirmed_at = float("-inf")
         self._read_durations_s: deque[float] = deque([0.0], maxlen=READ_SAMPLE_COUNT)
         self._recent_reads: deque[tuple[int, float]] = deque(maxlen=MAX_RECENT_READS)  # Sequence and start.
@@ -71,11 +69,6 @@ class LedgerLink:
             self._context.run_on_events(self._fetch_decisions)
         self._context.run_on_events(self._renew_confirmation)
 
-    def suggest_member(self, node: str) -> None:
-        """`node` has just reached the ledger's leader, so it can redirect a site that has no member."""
-        if self._replica is None:
-            self._client.fallback = node
-
     @property
     def is_fresh(self) -> bool:
         """Whether the site's copy has every decision that was committed a moment ago."""
@@ -87,6 +80,10 @@ class LedgerLink:
         return get_time() - self._confirmed_at
 
     @property
+    def _position(self) -> HistoryPosition:
+        return self._context.machine.ledger.position
+
+    @property
     def _max_age_s(self) -> float:
         """A confirmation is two reads old when the next one arrives, so distant sites need a higher limit."""
         return max(MAX_COPY_AGE_S, 2 * min(self._read_durations_s) + COPY_AGE_MARGIN_S)
@@ -94,12 +91,14 @@ class LedgerLink:
     async def propose_command(self, command: Command) -> Decision:
         """Return the decision, normally once the site's copy has it. After an error it is unknown (R8)."""
         self._context.gate.admit(command)
-        if self._divergence:
-            raise RpcError(ErrorCode.UNAVAILABLE, self._divergence)
         proposal = Proposal(
-            self._context.site, time.time(), command, site_incarnation=self._context.site_incarnation
+            self._context.site,
+            time.time(),
+            command,
+            site_incarnation=self._context.site_incarnation,
+            position=self._position,
         )
-        decision = await self._client.call(PROPOSE_COMMAND, proposal, timeout_s=PROPOSAL_TIMEOUT_S)
+        decision = await self._call_ledger(PROPOSE_COMMAND, proposal, PROPOSAL_TIMEOUT_S)
         await self._wait_for_copy(decision.sequence)
         return decision
 
@@ -117,10 +116,7 @@ class LedgerLink:
         """Return whether the site's copy has caught up with a linearizable read of the ledger."""
         started_at = get_time()
         timeout_s = self._max_age_s if self.is_fresh else MAX_READ_S
-        if self._replica:
-            sequence = await self._client.call(READ_SEQUENCE, None, timeout_s=timeout_s)
-        else:
-            sequence = await self._call_with_position(CONFIRM_POSITION, timeout_s, CONTROL_LANE)
+        sequence = await self._call_ledger(CONFIRM_POSITION, self._position, timeout_s)
         duration_s = get_time() - started_at
         self._recent_reads.append((sequence, started_at))
         is_confirmed = await self._wait_for_copy(sequence)
@@ -143,13 +139,16 @@ class LedgerLink:
         # A rebuilt site's replica replays the ledger from its start, where old campaigns are still open.
         record = replica.ledger.site_modes.get_record(self._context.site)
         has_formed = record.incarnation >= self._context.site_incarnation and not record.awaits_formation
-        if replica.ledger.sequence > base_sequence and has_formed:
+        is_extension = replica.ledger.sequence > base_sequence and replica.ledger.contains_position(
+            self._position
+        )
+        if is_extension and has_formed:
             with self._context.network.busy_marker:
                 delta = replica.ledger.build_delta(base_sequence)
             await self._commit_delta(delta, replica.cluster_version)
 
     async def _fetch_decisions(self) -> float:
-        changes = await self._call_with_position(READ_CHANGES, TRANSFER_TIMEOUT_S, TRANSFER_LANE)
+        changes = await self._call_ledger(READ_CHANGES, self._position, TRANSFER_TIMEOUT_S, TRANSFER_LANE)
         self._context.network.validator.update_hello(cluster_version=changes.cluster_version)
         if changes.delta:
             await self._commit_delta(changes.delta, changes.cluster_version)
@@ -166,24 +165,26 @@ class LedgerLink:
         for entry in entries:
             await self._context.commit_entry(entry, version)
 
-    async def _call_with_position(
-        self, method: Method[HistoryPosition, ReplyT], timeout_s: float, lane: int
+    async def _call_ledger(
+        self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, lane: int = CONTROL_LANE
     ) -> ReplyT:
-        position = self._context.machine.ledger.position
+        """`request` has the position of the site's copy."""
         try:
-            reply = await self._client.call(method, position, timeout_s=timeout_s, lane=lane)
+            reply = await self._client.call(method, request, timeout_s=timeout_s, lane=lane)
         except RpcError as error:
-            if error.code == ErrorCode.REVOKED:
-                self._divergence, self._confirmed_at = str(error), -math.inf
-                self._recent_reads.clear()
-            raise
-        self._divergence = None
+            if error.code != ErrorCode.REVOKED:
+                raise
+            remedy = "keep every data directory, and see 'Restore several sites' in the runbook"
+            self._context.gate.divergence = Problem(ProblemKind.DIVERGED_LOG, str(error), remedy)
+            self._confirmed_at = -math.inf
+            self._recent_reads.clear()
+            raise RpcError(ErrorCode.UNAVAILABLE, str(error)) from error
+        self._context.gate.divergence = None
         return reply
 
     def _find_problems(self) -> Iterator[Problem]:
-        if self._divergence:
-            remedy = "keep every data directory, and see 'Restore several sites' in the runbook"
-            yield Problem(ProblemKind.DIVERGED_LOG, self._divergence, remedy)
+        if divergence := self._context.gate.divergence:
+            yield divergence
         cluster, ledger = self._context.cluster, self._context.machine.ledger
         for site, config in cluster.sites.items() if self.is_fresh else ():
             known = ledger.site_modes.get_record(site).incarnation

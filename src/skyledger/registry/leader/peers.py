@@ -174,11 +174,6 @@ class Peers:
                 self._record_report(aged.report, reported_at)
             if subject != site and is_witness:  # The stated age is never too high, so it fences no live site.
                 self._fence_timers[subject].record_observation(get_time() - sent_at + aged.age_s, get_time())
-        if (
-            self._context.cluster.is_ledger_member(node)
-            and self._reports[site].ledger_age_s <= PEER_TIMEOUT_S
-        ):
-            self._link.suggest_member(node)
         self._unanswered_sites.discard(site)
         if not self._unanswered_sites:
             self._all_sites_answered.set()

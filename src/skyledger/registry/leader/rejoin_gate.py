@@ -26,10 +26,11 @@ _ADMITTED_METHODS = (
 )
 
 
-@dataclass(frozen=True)
+@dataclass
 class RejoinGate:
     site: str
     is_closed: bool
+    divergence: Problem | None = None  # Set while the ledger refuses the position of the site's copy (R25).
 
     def admit(self, item: Entry | Command | Method[Any, Any]) -> None:
         """Raises UNAVAILABLE unless the site may propose or serve `item`."""
@@ -38,8 +39,10 @@ class RejoinGate:
 
     def build_problem(self) -> Problem:
         remedy = "start both other sites; if one is restored too or lost, see 'Backups' in the runbook"
-        return Problem(ProblemKind.NO_QUORUM, self._cause, remedy)
+        return self.divergence or Problem(ProblemKind.NO_QUORUM, self._cause, remedy)
 
     @property
     def _cause(self) -> str:
+        if self.divergence:
+            return self.divergence.cause
         return f"{self.site} was restored, and does no work until it has rejoined the ledger"
