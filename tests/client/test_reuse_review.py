@@ -11,6 +11,7 @@ from skyledger.protocol.records import BlockRecord
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
 from skyledger.system.errors import InputError
+from tests.simulation.graphs import BARRIER, REPEATS
 from tests.simulation.settings import build_small_plan
 
 PIPELINE = PipelineSpec(
@@ -52,4 +53,22 @@ def test_update_cannot_remove_a_waiver():
     update = replace(PIPELINE, version="3", patch=replace(PIPELINE.patch, code_digest="b"))
     reuse_review.check_update_reuse(records, update, {"patch": ("1",)})
     with pytest.raises(InputError, match='patch: reuse_versions had "1"'):
+        reuse_review.check_update_reuse(records, update, {})
+
+
+def test_update_cannot_remove_the_waiver_of_an_accepted_first_instance():
+    earlier, plan = (
+        build_small_plan(0, stage_graph=BARRIER).pipeline,
+        build_small_plan(0, stage_graph=REPEATS),
+    )
+    earlier = earlier.replace_stages({"calibrate": replace(plan.pipeline.image, code_digest="a")})
+    origin = Origin("dr1", replace(earlier, version="1"), ("calibrate", "pixels"))
+    reuse = ReuseSpec((ReuseSource("dr1"),), (origin,), dict.fromkeys(origin.waived_stages, ("1",)))
+    update = replace(plan.pipeline, version="3", code_digest_version=5)
+    records = SimpleNamespace(
+        spec=SimpleNamespace(graph=plan.graph, reuse=reuse),
+        blocks=[BlockRecord(block, "lyra", 1) for block in plan.graph.stage_blocks["pixels"]],
+    )
+    reuse_review.check_update_reuse(records, update, reuse.reuse_versions)
+    with pytest.raises(InputError, match=r'stages\.calibrate: reuse_versions had "1"'):
         reuse_review.check_update_reuse(records, update, {})

@@ -79,9 +79,10 @@ def _format_estimate(estimate: ReuseEstimate) -> Iterator[str]:
         yield f"estimated reuse of {', '.join(estimate.sources)}{sample}:"
     for name, stage in estimate.stages.items():
         unverified = f", {stage.unverified_job_count:,} unverified" if stage.unverified_job_count else ""
+        adopted = f", {stage.adopted_job_count:,} adopted" if stage.adopted_job_count else ""
         yield (
             f"{stage.job_count:,} {name} jobs: {stage.reused_job_count:,} reused, "
-            f"{stage.excluded_job_count:,} excluded, {stage.run_job_count:,} run{unverified}"
+            f"{stage.excluded_job_count:,} excluded, {stage.run_job_count:,} run{adopted}{unverified}"
         )
         yield from (f"  {count:,} run because {reason}" for reason, count in stage.reasons.items())
         yield from (f"  unverified jobs are reused only if {condition}" for condition in stage.conditions)

@@ -25,7 +25,7 @@ from skyledger.formats.manifest import Manifest
 from skyledger.formats.software import factorize_uses
 from skyledger.ledger.exclusions import get_operator_exclusions
 from skyledger.net.rpc import RpcError
-from skyledger.plan.arrays import FloatArray, IntArray
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.matching import JobPairs, PlanMatcher, select_exposure_jobs
@@ -56,6 +56,7 @@ class _Outcome(enum.IntEnum):
 
     REUSED = 0
     UNVERIFIED = enum.auto()  # Reused only if a comparison after the submission succeeds.
+    ADOPTED = enum.auto()  # The first instance's job runs, and its second instance takes the result.
     RERUN = enum.auto()
     SOFTWARE_CHANGED = enum.auto()
     FILES_ELSEWHERE = enum.auto()
@@ -93,6 +94,7 @@ class StageEstimate(msgspec.Struct, frozen=True):
     reasons: dict[str, int]  # The number of jobs that run for each reason.
     unverified_job_count: int  # In none of the other counts. They are reused only on `conditions`.
     conditions: list[str]
+    adopted_job_count: int  # Of a stage with `repeats`. They take the results of jobs that run.
 
 
 class ReuseEstimate(msgspec.Struct, frozen=True):
@@ -234,6 +236,7 @@ class _Estimator:
             reasons,
             counts[_Outcome.UNVERIFIED],
             list(self._conditions[stage]) if counts[_Outcome.UNVERIFIED] else [],
+            counts[_Outcome.ADOPTED],
         )
 
     def _classify_block(self, block: int) -> IntArray:
@@ -241,7 +244,8 @@ class _Estimator:
             return self._outcomes[block]
         graph = self._plan.graph
         stage = graph.get_stage_name(block)
-        outcomes = np.full(graph.job_counts[block], _Outcome.NEW, np.int8)
+        outcomes: IntArray = np.full(graph.job_counts[block], _Outcome.NEW, np.int8)
+        has_own_attempt = np.zeros(len(outcomes), np.bool_)  # Whether a source may have run the job.
         for (ancestor, matcher), source in zip(self._sources, self._reuse.sources, strict=True):
             for source_block, pairs in matcher.pair_jobs(block, np.flatnonzero(outcomes)).items():
                 is_unchanged = matcher.find_unchanged_jobs(block)[pairs.jobs]
@@ -261,8 +265,35 @@ class _Estimator:
                     ),
                 )
                 outcomes[pairs.jobs] = np.minimum(outcomes[pairs.jobs], found)
+                if record.seal and record.seal.usage and record.seal.usage.job_count:
+                    has_own_attempt[pairs.jobs] = True
+        if graph.get_stage(block).repeats:
+            outcomes = self._classify_repetition(block, outcomes, has_own_attempt)
         outcomes[self._exclusions[block].to_array()] = _Outcome.EXCLUDED
         self._outcomes[block] = outcomes
+        return outcomes
+
+    def _classify_repetition(
+        self, block: int, own_outcomes: IntArray, has_own_attempt: BoolArray
+    ) -> IntArray:
+        """A second instance has the first one's results, whether it reuses or adopts them."""
+        stage = self._plan.graph.get_stage(block)
+        first = self._plan.graph.get_parallel_block(block, stage.repeats)
+        outcomes = self._classify_block(first).copy()
+        conditions = self._conditions[stage.name]
+        conditions |= self._conditions[stage.repeats]
+        will_run = (outcomes > _Outcome.UNVERIFIED) & (outcomes != _Outcome.EXCLUDED)
+        if self._owners[block] == self._owners[first]:
+            outcomes[will_run] = _Outcome.ADOPTED
+        else:
+            outcomes[(own_outcomes == _Outcome.UNVERIFIED) & (outcomes == _Outcome.REUSED)] = (
+                _Outcome.UNVERIFIED
+            )
+            will_run |= (own_outcomes > _Outcome.UNVERIFIED) & (outcomes != _Outcome.EXCLUDED)
+            outcomes[will_run] = _Outcome.FILES_ELSEWHERE
+        if (may_differ := has_own_attempt & (outcomes == _Outcome.REUSED)).any():
+            outcomes[may_differ] = _Outcome.UNVERIFIED
+            conditions[f"those that a source ran again have the outputs of {stage.repeats}"] = None
         return outcomes
 
     def _classify_results(
@@ -280,7 +311,7 @@ class _Estimator:
             outcomes = by_origin[rows.codes[pairs.other_jobs], np.arange(len(pairs.jobs))]
         elif (by_origin != (outcomes := by_origin.max(axis=0))).any():
             self.mixed_manifests[record.seal.manifest] = record.holders
-        outcomes[np.isin(pairs.other_jobs, _list_excluded_jobs(record))] = _Outcome.UNACCEPTED
+        outcomes[np.isin(pairs.other_jobs, _list_excluded_jobs(ancestor, record.block))] = _Outcome.UNACCEPTED
         return np.asarray(outcomes)
 
     def _list_block_origins(self, ancestor: Ancestor, record: BlockRecord) -> list[_RowOrigin | None]:
@@ -297,7 +328,8 @@ class _Estimator:
             # Any site may have run a reused row.
             for site in ([record.owner] if campaign == ancestor.name else self._sites)
         ]
-        return origins + [None] * (record.seal.excluded_job_count > len(_list_excluded_jobs(record)))
+        excluded_jobs = _list_excluded_jobs(ancestor, record.block)
+        return origins + [None] * (record.seal.excluded_job_count > len(excluded_jobs))
 
     def _classify_software(self, origin: _RowOrigin, block: int) -> _Outcome:
         site, stage = self._owners[block], self._plan.graph.get_stage_name(block)
@@ -369,9 +401,7 @@ class _Estimator:
         for input_block, rows in inputs.group_by_block():
             input_outcomes[rows] = self._classify_block(input_block)[inputs.job[rows]]
         for input_block, rows in earlier.group_by_block():
-            was_excluded[rows] = np.isin(
-                earlier.job[rows], _list_excluded_jobs(ancestor.records.blocks[input_block])
-            )
+            was_excluded[rows] = np.isin(earlier.job[rows], _list_excluded_jobs(ancestor, input_block))
         is_excluded = input_outcomes == _Outcome.EXCLUDED
         digests = hash_input_keys(inputs, matcher.map_inputs(inputs.keys), is_excluded)
         earlier_digests = hash_input_keys(earlier, earlier.keys.encode_keys(), was_excluded)
@@ -407,8 +437,13 @@ def _list_sources(graph: BlockGraph, block: int) -> list[tuple[str, Dimension]]:
     return [(name, graph.stages_by_name[name].dimension) for name in graph.get_stage(block).sources]
 
 
-def _list_excluded_jobs(record: BlockRecord) -> IntArray:
-    return np.array((get_operator_exclusions(record.seal) or BitMap()).to_array())
+def _list_excluded_jobs(ancestor: Ancestor, block: int) -> IntArray:
+    """Return the jobs that operators excluded from `block`, or from the block that it repeats."""
+    graph, blocks = ancestor.records.spec.graph, [block]
+    if first_stage := graph.get_stage(block).repeats:
+        blocks.append(graph.get_parallel_block(block, first_stage))
+    job_sets = (get_operator_exclusions(ancestor.records.blocks[item].seal) or BitMap() for item in blocks)
+    return np.array(BitMap.union(BitMap(), *job_sets).to_array())
 
 
 def _decode_origins(contents: bytes) -> _RowOrigins:

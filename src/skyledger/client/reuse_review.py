@@ -43,13 +43,16 @@ def check_update_reuse(
     spec = records.spec
     if (reuse := spec.reuse) is None:
         return
-    for stage in sorted({spec.graph.get_stage_name(item.block) for item in records.blocks if not item.seal}):
+    # A second instance adopts what the first has reused, even after that one is accepted.
+    unaccepted = {spec.graph.get_stage(item.block) for item in records.blocks if not item.seal}
+    for stage in sorted({name for item in unaccepted for name in (item.name, item.repeats) if name}):
+        key = update.format_stage_key(update.get_stage(stage).repeats or stage)
         for campaign, version in reuse.list_reusable_versions(update, stage):
             if version in reuse.reuse_versions.get(stage, ()) and version not in reuse_versions.get(
                 stage, ()
             ):
                 raise InputError(
-                    f"{update.format_stage_key(stage)}: reuse_versions had {json.dumps(version)} at "
+                    f"{key}: reuse_versions had {json.dumps(version)} at "
                     "submission, and cannot change, so the update would reuse the results of "
                     f"{campaign}, version {version}. "
                     "If they are valid, list that version in reuse_versions; otherwise submit the file under "

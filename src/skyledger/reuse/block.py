@@ -8,7 +8,12 @@ import numpy as np
 from pyroaring import BitMap
 
 from skyledger.formats.external import read_file_contents
-from skyledger.formats.manifest import group_pack_columns, read_output_locations, read_source_rows
+from skyledger.formats.manifest import (
+    OutputLocations,
+    group_pack_columns,
+    read_output_locations,
+    read_source_rows,
+)
 from skyledger.formats.reused_rows import SourceRows
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import RpcError
@@ -44,6 +49,7 @@ class BlockMatcher:
         self.completions: list[Completion] = []
         self._repacker: Repacker | None = None
         self._input_locations: rows.InputLocations | None = None
+        self._first_instance: OutputLocations | None = None
 
     async def match_source(self, source: MatchSource, matcher: PlanMatcher) -> None:
         jobs = self.unmatched_jobs
@@ -122,7 +128,21 @@ class BlockMatcher:
             pairs = await asyncio.to_thread(
                 rows.apply_rerun_rules, matcher.expander, request.block, source_rows, pairs, source.rerun
             )
+            if len(pairs.jobs) and (first := await self._read_first_instance(matcher.expander.plan)):
+                pairs = rows.select_equal_outputs(source_rows, pairs, first)
             yield index, block, source_rows, pairs
+
+    async def _read_first_instance(self, plan: Plan) -> OutputLocations | None:
+        """Return the outputs of the block that the requested one repeats, if its stage has `repeats`."""
+        stage = plan.graph.get_stage(self._request.block)
+        if stage.repeats and self._first_instance is None:
+            first = plan.graph.get_parallel_block(self._request.block, stage.repeats)
+            contents = await self._stores.read_file(
+                next(file for file in self._request.inputs if file.block == first)
+            )
+            names = plan.pipeline.stages[stage.name].outputs
+            self._first_instance = await asyncio.to_thread(read_output_locations, contents, names)
+        return self._first_instance
 
     def _pair_jobs(self, matcher: PlanMatcher, candidates: BitMap) -> dict[int, JobPairs]:
         block, jobs = self._request.block, np.array(candidates.to_array(), np.int64)

@@ -70,6 +70,15 @@ def apply_rerun_rules(
     return pairs
 
 
+def select_equal_outputs(source: SourceRows, pairs: JobPairs, first: OutputLocations) -> JobPairs:
+    """Return the pairs of a second instance whose earlier outputs are those of its `first` block."""
+    is_equal = ~first.is_excluded[pairs.jobs]
+    for name, columns in first.outputs.items():
+        digests = convert_to_numpy(source.table[f"{name}_sha256"], DIGEST_DTYPE)
+        is_equal &= digests[pairs.other_jobs] == columns.sha256[pairs.jobs]
+    return pairs.select_pairs(is_equal)
+
+
 def fingerprint_current_inputs(matcher: PlanMatcher, block: int, locations: InputLocations) -> list[Digests]:
     """Return each job's `input_digest`, and then for each source a digest of its inputs' keys.
 

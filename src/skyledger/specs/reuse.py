@@ -1,9 +1,10 @@
 """What a successor may reuse, as the ledger and a release store it (R17)."""
 
+from collections.abc import Sequence
 from typing import Annotated, Any
 
 import msgspec
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.stages import Dimension
@@ -57,11 +58,17 @@ class RerunRule(StoredMap, frozen=True):
         return bool(self.exposures or self.bands)
 
     def matches_stage(self, pipeline: PipelineSpec, name: StageName) -> bool:
-        """A rule for a stage also applies to its second instances, which run the same code."""
+        """A rule for any instance of a stage applies to all, because they share their results."""
         stage = pipeline.get_stage(name)
         if self.stage == "image" and self.selects_images and "image" not in pipeline.stages:
             return stage.dimension is Dimension.DETECTOR  # The shorthand's rule for changed raw images.
-        return self.stage in (None, name, stage.repeats) and self.dimension in (None, stage.dimension)
+        first = self.select_first_instance(pipeline).stage
+        return first in (None, stage.repeats or name) and self.dimension in (None, stage.dimension)
+
+    def select_first_instance(self, pipeline: PipelineSpec) -> "RerunRule":
+        """If `stage` repeats another stage of `pipeline`, return the same rule for that one."""
+        first = next((item.repeats for item in pipeline.stage_table if item.name == self.stage), "")
+        return replace(self, stage=first) if first else self
 
     def matches_origin(self, campaign: str, site: str, version: str) -> bool:
         pairs = ((campaign, self.campaigns), (site, self.sites), (version, self.versions))
@@ -118,6 +125,18 @@ class ReuseSpec(StoredMap, frozen=True):
             if not self.list_differences(pipeline, origin, stage)
         ]
 
+    def list_adoptable_versions(
+        self, pipeline: PipelineSpec, used_pipelines: Sequence[PipelineSpec], first_stage: StageName
+    ) -> list[tuple[str, str]]:
+        """Return the origins of the results of `first_stage` that a second instance may adopt.
+
+        Their records were checked under one of `used_pipelines`, and an adoption does not check them again.
+        """
+        terms = _get_record_terms(pipeline.stages[first_stage])
+        if any(_get_record_terms(item.stages[first_stage]) != terms for item in used_pipelines):
+            return []
+        return self.list_reusable_versions(pipeline, first_stage)
+
     def list_differences(self, pipeline: PipelineSpec, origin: Origin, stage: StageName) -> list[str]:
         """R17.4: name the parts of the stage's fingerprint that differ.
 
@@ -145,6 +164,11 @@ class ReuseSpec(StoredMap, frozen=True):
         if is_strict and version not in (pipeline.version, *self.reuse_versions.get(stage, ())):
             differences.append("version")  # R18.2
         return differences + _list_code_differences(pipeline, origin, stage)
+
+
+def _get_record_terms(spec: StageSpec) -> object:
+    """Return the keys that decide whether a result's record holds."""
+    return spec.environment, spec.reuse_environments, spec.unchecked_inputs, spec.variables
 
 
 def _list_removed_waivers(earlier: StageSpec, spec: StageSpec) -> list[str]:

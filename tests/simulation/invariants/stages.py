@@ -95,6 +95,8 @@ class GraphChecker:
                 attempt = self._find_attempt(original, job)
                 is_adopted = attempt is self._find_attempt(original, first_job)
                 is_rerun = attempt.key == (stage.name, *key)
+                if job.row["reused_from"]:  # The release does not count it among the jobs that ran again.
+                    is_rerun &= all(first_job.outputs[name] == job.outputs[name] for name in job.outputs)
                 check_rule("repeats", is_adopted or is_rerun, "%s has the outputs of %s", label, attempt.key)
 
     def _check_gathered_rows(self, stage: GraphStage) -> None:

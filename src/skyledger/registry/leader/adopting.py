@@ -96,7 +96,7 @@ class Adopter:
         failed_s = get_time() - self._failure_times[key][0] if key in self._failure_times else 0.0
         skips_unreachable = failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s)
         try:
-            # Reuse comes first: it copies nothing, and lets the readers be reused too.
+            # Reuse comes first, since it copies nothing. It requires the first instance's digests.
             if campaign.has_reusable_stage(block):
                 await self._commit_outcomes(campaign, block, epoch, [], skips_unreachable)
                 campaign.adopted_epochs[block] = epoch
@@ -120,9 +120,8 @@ class Adopter:
         if block in repeats.find_adoptable_blocks(ledger, campaign.site):
             versions.append((None, ledger.pipeline.version))
             if reuse := ledger.spec.reuse:
-                versions += reuse.list_reusable_versions(
-                    ledger.pipeline, ledger.graph.get_stage(block).repeats
-                )
+                first_stage = ledger.graph.get_stage(block).repeats
+                versions += reuse.list_adoptable_versions(ledger.pipeline, ledger.pipelines, first_stage)
         await self._commit_outcomes(campaign, block, epoch, versions, skips_unreachable)
 
     async def _commit_outcomes(
