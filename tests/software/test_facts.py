@@ -519,12 +519,30 @@ def test_rows_in_the_log_of_a_database_are_a_change(site):
         assert (first.output, straddling.output, last.output) == ("[]\n", "[(2,)]\n", "[(2,)]\n")
         log_name = f"{site.root}/g.db-wal"
         assert site.list_stale_names(first) == list_conflicts(first.record, last.record) == [log_name]
-        assert log_name in dict(straddling.record.list_opaque_facts())
+        assert straddling.discard_reasons == [log_name]
 
 
-def test_job_that_writes_a_database_is_opaque_and_discards_nothing(site):
-    create_wal_database(site.root / "g.db")
-    header = CONNECTION_SOURCE.format(f"{site.root}/g.db")
-    for ending in ("c.close()", "os._exit(0)", "c.close()"):
-        attempt = site.run_job(f"py:{header}c.execute('insert into g values (1)'); {ending}")
-        assert (attempt.exit_code, attempt.discard_reasons) == (0, []) and attempt.record.list_opaque_facts()
+@pytest.mark.parametrize("ending", ["c.close()", "os._exit(0)"])
+def test_job_may_write_only_a_database_that_it_has_created_or_that_is_unchecked(site, ending):
+    """The tracer sees no write, so it cannot tell the job's own from another's."""
+    source = (
+        f"py:{CONNECTION_SOURCE.format(f'{site.root}/g.db')}"
+        "c.executescript('pragma journal_mode = wal; create table if not exists g (gain)')\n"
+        "c.execute('insert into g values (1)')\n"
+        f"sqlite3.connect(ROOT / 'g.db').execute('select * from g').connection.close(); {ending}"
+    )
+    creator, writer = site.run_job(source), site.run_job(source)
+    site.unchecked = (f"{site.root}/g.db",)
+    attempts = creator, writer, site.run_job(source)
+    assert [(item.exit_code, bool(item.discard_reasons)) for item in attempts] == [
+        (0, False),
+        (0, True),
+        (0, False),
+    ]
+
+
+@pytest.mark.parametrize("source", ["exec 3<> $ROOT/a; cat <&3", "ln $ROOT/a b; cat b"])
+def test_change_of_a_file_that_the_job_could_write_discards_the_attempt(site, source):
+    site.write_files({"a": "1"})
+    attempt = site.run_job(f"{source}; {PAUSE}", lambda _: site.write_files({"a": "2"}))
+    assert attempt.discard_reasons == [f"{site.root}/a"]

@@ -1,9 +1,11 @@
 """R18, R19: each attempt gives the record of what it read, and counts only if none of that changed."""
 
 import asyncio
+import contextlib
 import hashlib
 import os
 import shutil
+import sqlite3
 
 import pytest
 import uvloop
@@ -11,6 +13,8 @@ import uvloop
 from skyledger.software.records import OTHER_INPUTS_NAME, Record
 from skyledger.specs.pipeline import ExternalInputSpec
 from skyledger.worker import faults, observers
+from tests.software.attempts import write_files
+from tests.software.test_facts import create_wal_database
 from tests.worker.site import IMAGE_BLOCK, PATCH_BLOCK, PIPELINE_MODULE, list_detectors, wait_until
 from tests.worker.test_isolation import assert_jobs_succeed, build_command_keys, run_jobs
 
@@ -164,6 +168,74 @@ def test_job_that_can_use_another_jobs_external_input_is_not_reused(
     assert {
         aspect for aspect, name in list_records(site)[1].facts if name == OTHER_INPUTS_NAME
     } == expected_aspects
+
+
+@pytest.mark.parametrize(
+    ("definition", "keys"),
+    [
+        ("def", {"shares_module_state": True}),
+        ("def", {"shares_module_state": True, "observe": False}),
+        ("async def", {"in_worker": True}),
+    ],
+    ids=["observed", "unobserved", "in_worker"],
+)
+def test_job_does_not_get_a_cached_state_of_its_external_input(
+    install_function, data_directory, definition, keys
+):
+    async def replace_input():
+        async with site.start_worker(1):
+            await run_job(site, 0)
+            (data_directory / "gain").write_text("corrected")
+            await run_job(site, 1)
+
+    site = install_function(
+        "return {'image': read_file(pathlib.Path(job.external_inputs['gain'])), 'mask': b''}",
+        definition,
+        "import functools; read_file = functools.cache(pathlib.Path.read_bytes)",
+        external_inputs={"gain": ExternalInputSpec(f"{data_directory}/gain")},
+        **keys,
+    )
+    uvloop.run(replace_input())
+    assert b"corrected" in [site.files[pack] for pack in site.completions[-1].packs]
+
+
+@pytest.mark.parametrize("observe", [True, False])
+@pytest.mark.parametrize(
+    ("script", "is_restored"),
+    [
+        ("ln {0}/current/flat link; cat link; rm link; touch {0}/other", False),
+        ("cd {0}/v1; mv flat backup; echo 2 > flat; cat flat; mv backup flat", True),
+    ],
+    ids=["hard_link", "restored"],
+)
+def test_restored_external_input_discards_the_attempt(
+    install_function, data_directory, script, is_restored, observe
+):
+    write_files(data_directory, {"v1/flat": "1", "current": "->v1"})
+    os.utime(data_directory / "v1", (0, 0))
+    inputs = {"flat": ExternalInputSpec(f"{data_directory}/current/flat")}
+    keys = {"external_inputs": inputs, "observe": observe, "unchecked_inputs": (str(data_directory),)}
+    run_jobs(site := install_function(f"os.system({script.format(data_directory)!r})", **keys), 1)
+    assert not site.failures and site.list_done_jobs() == ([] if is_restored else [0])
+    assert any("external_inputs.flat" in problem for problem in list_problems(site)) == is_restored
+
+
+def test_new_rows_in_a_database_that_the_import_has_opened_discard_the_attempt(
+    install_function, data_directory
+):
+    async def add_row():
+        async with site.start_worker(1):
+            await run_job(site, 0)
+            with contextlib.closing(sqlite3.connect(path)) as connection:
+                connection.executescript("insert into g values (2)")
+            await run_job(site, 1)
+
+    create_wal_database(path := data_directory / "g.db")
+    body = "DATABASE.execute('select * from g').fetchall()"
+    header = f"import sqlite3; DATABASE = sqlite3.connect('{path}'); {body}"
+    site = install_function(body, header=header, shares_module_state=True)
+    uvloop.run(add_row())
+    assert site.list_done_jobs() == [0] and f"{path}-wal" in list_problems(site)[0]
 
 
 def test_patch_jobs_with_different_inputs_have_one_record(install_function):

@@ -12,7 +12,8 @@ from typing import NamedTuple
 from skyledger.software.aliases import build_alias_facts
 from skyledger.software.concealment import ValueConcealer
 from skyledger.software.context import Context
-from skyledger.software.digests import FileHasher, HashedFile
+from skyledger.software.databases import is_empty_log
+from skyledger.software.digests import ANY_LINK_COUNT, FileHasher, HashedFile
 from skyledger.software.markers import list_polled_names
 from skyledger.software.observations import Observation, add_facts
 from skyledger.software.recent import RecentSet
@@ -88,6 +89,8 @@ class AttemptChecker:
         return merged
 
     def _check_observation(self, observation: Observation) -> str | None:
+        if path := next((item for item in observation.empty_log_paths if not is_empty_log(item)), None):
+            return path
         if not observation.read_files:
             return None
         if (layer := self._layers.get(observation)) is None:
@@ -134,7 +137,8 @@ class AttemptChecker:
                         return path
                 if not _is_unchanged(file, current_file := self._hasher.hash_file(path)):
                     return path
-                files[path] = current_file
+                is_linked = file.link_count == ANY_LINK_COUNT
+                files[path] = current_file._replace(link_count=ANY_LINK_COUNT) if is_linked else current_file
             except OSError:
                 return path
         return None

@@ -5,8 +5,7 @@ import os
 from collections.abc import Iterable
 
 from skyledger.software.context import Context
-from skyledger.software.databases import is_empty_log
-from skyledger.software.digests import FileHasher, HashedFile
+from skyledger.software.digests import ANY_LINK_COUNT, FileHasher, HashedFile
 from skyledger.software.evaluation import (
     IDENTITY_PREFIX,
     LISTING_SUFFIXES,
@@ -36,10 +35,14 @@ class FactCollector:
         self._names: dict[str, str] = {}  # By path.
         self._read_files: dict[str, HashedFile] = {}
         self._changed_names: set[str] = set()
-        self._writable_paths: set[str] = set()  # Existing files that the attempt has opened for writing.
+        self._writable_paths: set[str] = (
+            set()
+        )  # Existing files that the attempt has opened to write or append.
         self._write_only_paths: set[str] = set()
         self._resized_paths: set[str] = set()
         self._linked_paths: set[str] = set()
+        self._has_hard_link = False
+        self._touched_paths: set[str] = set()  # Only their ctime has changed between two reads.
         self._created_paths: set[str] = set()  # An existing file or link would have stayed as it was.
         self._modified_directories: set[str] = set()
         self._log_paths: set[str] = set()
@@ -107,8 +110,10 @@ class FactCollector:
         file = self._hasher.hash_file(readable_path)
         for path, name in names.items():
             self.add_fact("content", path, encode_contents(file.digest, status, path, self._context))
-            if self._read_files.setdefault(path, file).version != file.version:
+            if (version := self._read_files.setdefault(path, file).version)[:3] != file.version[:3]:
                 self._changed_names.add(name)
+            elif version != file.version:
+                self._touched_paths.add(path)
         return file
 
     def add_bytecode(self, path: str, readable_path: str, *source_paths: str) -> None:
@@ -141,6 +146,7 @@ class FactCollector:
                 self._write_only_paths.add(path)
 
     def note_linked_path(self, path: str) -> None:
+        self._has_hard_link = True
         if self.get_name(path):
             self._linked_paths.add(path)
 
@@ -165,7 +171,7 @@ class FactCollector:
             self._selector.appended_paths.add(path)
         for path in self._resized_paths.difference(self._writable_paths, written_paths):
             self.note_change(path)
-        self._settle_database_logs()
+        self._settle_linked_paths()
         self._settle_writable_paths()
         self._settle_written_paths(written_paths)
         self._add_linked_own_files()
@@ -178,7 +184,14 @@ class FactCollector:
         self._facts |= {("unchecked", pattern): "" for pattern in self._selector.used_patterns}
         self._selector.used_patterns.clear()
         self._selector.revisited_paths.clear()
-        return Observation(self._facts, self._read_files, frozenset(self._changed_names), open_paths)
+        return Observation(
+            self._facts,
+            self._read_files,
+            frozenset(self._changed_names),
+            open_paths,
+            frozenset(self._log_paths),
+            self._has_hard_link,
+        )
 
     def _add_linked_own_files(self) -> None:
         """After `chdir` or `realpath`, a job names own files without the links that lead to them."""
@@ -196,30 +209,28 @@ class FactCollector:
                     own_path = link_path + path[len(real_path) :]
                     self.add_fact("content", own_path, self._context.encode_own_digest(file.digest))
 
-    def _settle_database_logs(self) -> None:
-        """The job may have read new rows, or written them. A checkpoint shows in the database's version."""
-        for path in self._log_paths:
-            if not is_empty_log(path) or self.get_name(path) in self._changed_names:
-                self.note_change(path)  # It stays only for a database of the pipeline.
-                self._waive_check(path, "the database was written while the job had it open")
+    def _settle_linked_paths(self) -> None:
+        """Each job's link, and its removal, set the ctime. The contents are still checked."""
+        for path in self._linked_paths:
+            if not is_own_name(name := self.get_name(path)):
+                self.add_opaque_fact(name, "the job hard-linked it; use a symbolic link")
+                self._touched_paths.discard(path)
+                if file := self._read_files.get(path):
+                    self._read_files[path] = file._replace(link_count=ANY_LINK_COUNT)
+        for path in self._touched_paths:
+            self.note_change(path)
 
     def _settle_writable_paths(self) -> None:
         """Discarding an attempt for its own change would repeat for ever. No job may edit the pipeline."""
         for path in self._writable_paths:
             size = self._facts.pop(("size", self.get_name(path)), None)
             if file := self._read_files.get(path):
-                if read_file_version(path) != file.version:
-                    self._waive_check(path, "the job read and wrote it")
+                if read_file_version(path) != file.version and not is_own_name(name := self.get_name(path)):
+                    self.add_opaque_fact(name, "the job read and wrote it")
+                    self.forget_version(path)
+                    self._changed_names.discard(name)
             elif size is not None:
                 self.add_opaque_path(path, "the job queried its size and wrote it")
-        for path in self._linked_paths:  # Each job's link, and its removal, set the ctime.
-            self._waive_check(path, "the job hard-linked it; use a symbolic link")
-
-    def _waive_check(self, path: str, cause: str) -> None:
-        if not is_own_name(name := self.get_name(path)):
-            self.add_opaque_fact(name, cause)
-            self.forget_version(path)
-            self._changed_names.discard(name)
 
     def _settle_written_paths(self, paths: list[str]) -> None:
         """A path that the attempt missed and then created counts in its final state."""

@@ -16,6 +16,7 @@ from skyledger.system.procfs import read_proc_file
 TIMESTAMP_RESOLUTION_NS = 2_000_000_000
 SHARED_TABLE_PATH = "/dev/shm/skyledger-digests"  # A user's ID follows.
 BYTECODE_HEADER_BYTES = 16
+ANY_LINK_COUNT = -1  # Stands for that of a file to which jobs add and remove hard links.
 _READ_BYTES = 1 << 20
 _KEY_BYTES, _VALUE_BYTES, _SLOT_BYTES = 16, 32, 64
 _BUCKET_BYTES = 8 * _SLOT_BYTES

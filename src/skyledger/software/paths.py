@@ -108,8 +108,9 @@ class PathSelector:
 
     def is_declared(self, path: str) -> bool:
         """Whether `external_inputs` or `unchecked_inputs` covers `path`, which may be `network.HOST:PORT`."""
-        if path in self._input_paths:
-            return True
+        return path in self._input_paths or self.is_unchecked(path)
+
+    def is_unchecked(self, path: str) -> bool:
         if not self._context.unchecked:
             return False
         if "/../" in path:  # It may lead out of an unchecked directory.

@@ -11,7 +11,7 @@ from skyledger.software.bytecode import BytecodeRule
 from skyledger.software.calls import FileStatus, PathCall, read_file_status, read_new_path
 from skyledger.software.collection import FactCollector
 from skyledger.software.context import Context
-from skyledger.software.databases import INDEX_SUFFIX, is_companion_file, is_empty_log
+from skyledger.software.databases import INDEX_SUFFIX, LOG_SUFFIX, is_companion_file, is_empty_log
 from skyledger.software.digests import FileHasher
 from skyledger.software.elf import read_loader
 from skyledger.software.evaluation import (
@@ -30,7 +30,7 @@ from skyledger.software.markers import PollMonitor
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
 from skyledger.software.recent import RecentSet
-from skyledger.software.records import ABSENT
+from skyledger.software.records import ABSENT, is_own_name
 from skyledger.software.sockets import SocketMonitor
 from skyledger.software.system_calls import AT_SYMLINK_NOFOLLOW, SystemCall
 from skyledger.system.file_versions import FileVersion, get_file_version
@@ -91,8 +91,6 @@ class Recorder:
             if not ends_job and self._read_count >= MIN_IMPORTED_FILE_COUNT:
                 open_paths = frozenset[str]().union(*map(list_open_paths, self._reader_pids)) or None
             return self._collector.build_observation(ends_job, open_paths)
-        except Exception as error:
-            return Observation({("opaque", "tracer"): _describe_error(error)})
         finally:
             self._collector = FactCollector(self._context, self._selector, self._hasher)
             self._read_count = 0
@@ -189,11 +187,11 @@ class Recorder:
                     self._collector.add_fact("names", path)
                 descriptor_path = tracee.get_descriptor_path(result) if result >= 0 else None
                 self._bytecode.record_read(tracee.pid, path, descriptor_path)
+        elif is_companion_file(path) and (path.endswith(INDEX_SUFFIX) or not self._is_database_shared(path)):
+            return  # The index only describes the log.
         elif is_empty_log(path):
             if path := self._selector.resolve_path(path):
                 self._collector.add_empty_log(path)
-        elif path.endswith(INDEX_SUFFIX) and is_companion_file(path):
-            return  # It only describes the log.
         elif operation == "open" and result >= 0:
             self._record_open(tracee, call, tracee.get_descriptor_path(result))
         elif operation in ("rename", "link") and result == 0:
@@ -213,6 +211,10 @@ class Recorder:
                 self._collector.add_input_link("link", path)
             if operation in ("rename", "link"):  # The failure may be due to the second path.
                 self._record_destination(read_new_path(tracee, call))
+
+    def _is_database_shared(self, log_path: str) -> bool:
+        path = self._selector.resolve_path(log_path.removesuffix(LOG_SUFFIX))
+        return bool(path) and not self._selector.is_unchecked(path)
 
     def record_output(self, path: str) -> None:
         """The worker reads a command's output, which may be a symbolic link to a shared file."""
@@ -284,7 +286,8 @@ class Recorder:
             is_created = call.creates_file or flags & os.O_EXCL
             return (collector.note_created_path if is_created else collector.note_written_path)(path)
         else:
-            if flags & os.O_ACCMODE != os.O_RDONLY:
+            # `O_RDWR` alone shows no write: SQLite, Fortran and `numpy.memmap` read with it by default.
+            if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_APPEND:
                 for item in (path, real_path):
                     collector.note_writable_path(item, is_write_only=flags & os.O_ACCMODE == os.O_WRONLY)
             if flags & os.O_ACCMODE != os.O_WRONLY:
@@ -406,7 +409,8 @@ class Recorder:
             if not (path := self._selector.resolve_path(old_path)):
                 continue
             if os.path.isfile(current_path):
-                collector.forget_version(path)  # The call itself has changed the ctime.
+                if call.kind.operation == "rename" or is_own_name(collector.get_name(path)):
+                    collector.forget_version(path)  # The call itself has changed the ctime.
                 collector.add_contents([path], current_path)
                 if call.kind.operation == "link":
                     collector.note_linked_path(path)

@@ -6,7 +6,7 @@ import io
 import os
 import stat
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -19,10 +19,13 @@ from skyledger.pipeline.external import MissingValueError, get_job_value, list_c
 from skyledger.pipeline.jobs import Batch
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import ExternalFile
+from skyledger.software.records import format_name
 from skyledger.system.file_versions import FileVersion, get_file_version, track_mapped_writes
 from skyledger.system.process import count_cores
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
-from skyledger.worker.failures import ProcessError
+from skyledger.worker.failures import InfrastructureError, ProcessError
+from skyledger.worker.input_changes import PathSnapshot
+from skyledger.worker.observers import get_observations
 from skyledger.worker.results import Results
 
 MAX_CACHED_DIGESTS = 65_536
@@ -102,7 +105,7 @@ class FileHasher:
         """Blocks."""
         for name, (record, signature) in files.items():
             try:
-                # A job that only makes a hard link to the file changes the last item.
+                # `PathSnapshot` decides what another ctime means.
                 if _read_signature(record.path)[:-1] != signature[:-1] or (
                     record.signature == NO_SIGNATURE and not self.has_contents(record.path, record)
                 ):
@@ -137,13 +140,14 @@ class CheckedCall(SlotCall):
         self,
         group: JobGroup,
         hasher: FileHasher,
-        create_call: Callable[[ResultsCallback], SlotCall],
+        create_call: Callable[[Iterable[HashedFile], ResultsCallback], SlotCall],
         on_results: ResultsCallback,
     ) -> None:
         super().__init__(group, on_results)
         self._hasher = hasher
         self._create_call = create_call
         self._files: dict[int, dict[str, HashedFile]] = {}  # By a job's index in the lease.
+        self._snapshots: dict[str, PathSnapshot] = {}  # By path.
 
     async def run(self) -> list[IntArray]:
         loop, executor = asyncio.get_running_loop(), self._hasher.executor
@@ -153,7 +157,8 @@ class CheckedCall(SlotCall):
             self._emit_results(rows, failures)
             return self.list_pending_jobs()
         unchecked: asyncio.Queue[Results | None] = asyncio.Queue()  # At most one item for each job.
-        call = asyncio.create_task(self._create_call(unchecked.put_nowait).run())
+        files = (file for job_files in self._files.values() for file in job_files.values())
+        call = asyncio.create_task(self._create_call(files, unchecked.put_nowait).run())
         call.add_done_callback(lambda _: unchecked.put_nowait(None))
         try:
             while results := await unchecked.get():
@@ -170,18 +175,37 @@ class CheckedCall(SlotCall):
         for row, index in enumerate(self.group.indexes.tolist()):
             if isinstance(files := self._hasher.hash_job_files(self.group.batch, index), ProcessError):
                 errors[row] = files
-            else:
-                self._files[index] = files
+                continue
+            self._files[index] = files
+            for name, (record, _) in files.items():
+                try:
+                    self._snapshots[record.path] = self._snapshots.get(record.path) or PathSnapshot(
+                        record.path
+                    )
+                except OSError as error:
+                    errors[row] = ProcessError(f"external_inputs.{name}: {error}")
         return errors
 
     def _record_files(self, results: Results) -> None:
-        records = self.group.lease.provenance["external_inputs"]
+        records, layers = self.group.lease.provenance["external_inputs"], get_observations(results)
+        has_hard_link = any(layer.has_hard_link for layer in layers) if layers else None
         for row, index in enumerate(results.indexes.tolist()):
             records[index] = {name: file.record for name, file in self._files[index].items()}
-            if row not in results.failures and (error := self._hasher.find_change(self._files[index])):
+            if not (error := self._hasher.find_change(self._files[index])):
+                self._check_snapshots(self._files[index], has_hard_link)
+            elif row not in results.failures:
                 results.exclusions.pop(row, None)
                 results.leaves.pop(row, None)
                 results.add_error(row, error)
+
+    def _check_snapshots(self, files: Mapping[str, HashedFile], has_hard_link: bool | None) -> None:
+        """Raises `InfrastructureError`, since the next attempt will find the files as they were."""
+        for name, (record, _) in files.items():
+            if path := self._snapshots[record.path].find_restored_path(has_hard_link):
+                raise InfrastructureError(
+                    f"attempts were discarded, because {format_name(path)} was renamed, restored, "
+                    f"hard-linked or given another mode while they used external_inputs.{name}"
+                )
 
 
 def _read_signature(path: str) -> FileVersion:

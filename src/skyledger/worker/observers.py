@@ -81,7 +81,8 @@ class StageObserver:
             return Verdict(
                 None,
                 f"attempts were discarded, because {path} was changed, replaced or hard-linked while they "
-                "used it; if results do not depend on it, list it in unchecked_inputs",
+                "used it; if they write it themselves, or results do not depend on it, list it in "
+                "unchecked_inputs",
                 is_repeatable=any(layer.changed_names for layer in layers),
             )
         else:
@@ -156,6 +157,10 @@ def attach_observations(results: Results, layers: Layers) -> Results:
         return results
     values = {item.name: getattr(results, item.name) for item in fields(Results)}
     return _ObservedResults(**values, layers=layers)
+
+
+def get_observations(results: Results) -> Layers:
+    return results.layers if isinstance(results, _ObservedResults) else ()
 
 
 def take_observations(results: Results) -> Layers:

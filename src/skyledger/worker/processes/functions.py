@@ -94,6 +94,7 @@ class FunctionProcess:
         self.key = key
         self.is_open = True
         self.is_reusable = True
+        self.is_outdated = False  # Whether an external input has changed since one of its jobs got it.
         self.job_count = 0  # The total over the process's calls so far.
         # What its server, its import and its jobs have read. The last starts anew with each isolated call.
         self.layers: Layers = ()
@@ -127,7 +128,7 @@ class FunctionProcess:
     @property
     def has_seen_change(self) -> bool:
         """Whether it has seen two states of a path, which discards its further attempts too."""
-        return any(layer.changed_names for layer in self.layers)
+        return self.is_outdated or any(layer.changed_names for layer in self.layers)
 
     def close(self) -> None:
         if self.is_open:

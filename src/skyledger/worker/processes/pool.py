@@ -28,6 +28,7 @@ class FunctionPool:
         self._idle_timers = defaultdict(dict)
         self._shared_processes: dict[ProcessKey, FunctionProcess] = {}
         self._successors = weakref.WeakKeyDictionary[FunctionProcess, list[FunctionProcess | None]]()
+        self._processes = weakref.WeakSet[FunctionProcess]()
         self._bisection_limit = asyncio.Semaphore(MAX_BISECTING_PROCESSES)
 
     def get_call_limit(self, group: JobGroup) -> AbstractAsyncContextManager[None]:
@@ -72,6 +73,14 @@ class FunctionPool:
     def stop_sharing(self, key: ProcessKey) -> None:
         self._unshared_stages.add((key.pipeline.spec.version, key.stage_name))
 
+    def retire_processes(self, stage_name: str) -> None:
+        """Give no further call to the stage's current processes."""
+        for process in self._processes:
+            if process.key.stage_name == stage_name:
+                process.is_outdated = True
+                if process in self._idle_timers.get(process.key, ()):
+                    process.close()
+
     def close_idle_processes(self) -> None:
         for process in itertools.chain.from_iterable(self._idle_timers.values()):
             process.close()
@@ -82,7 +91,8 @@ class FunctionPool:
             timer.cancel()
             if process.is_open:
                 return process
-        return FunctionProcess(self._context, key, self._release_process)
+        self._processes.add(process := FunctionProcess(self._context, key, self._release_process))
+        return process
 
     def get_successor(self, crashed: FunctionProcess) -> FunctionProcess:
         """Return each of two processes in turn, so that the calls that `crashed` had are bisected."""

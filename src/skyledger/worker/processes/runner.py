@@ -1,12 +1,14 @@
 """Starts the attempts of a worker's slots and of `jobs run` (R19)."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
 from functools import partial
 
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
-from skyledger.worker.external_inputs import CheckedCall, FileHasher
+from skyledger.worker.external_inputs import CheckedCall, FileHasher, HashedFile
+from skyledger.worker.input_changes import InputHistory
 from skyledger.worker.processes.calls import ChildCall
 from skyledger.worker.processes.child import ForkServer
 from skyledger.worker.processes.commands import CommandCall
@@ -35,6 +37,7 @@ class AttemptRunner:
         """With `is_interactive`, children use this process's standard streams. It closes `fork_server`."""
         self._guard = LoopGuard(is_enabled=allows_in_worker)
         self._hasher = FileHasher()
+        self._input_histories = defaultdict[str, InputHistory](InputHistory)  # By stage name.
         self.fork_server = fork_server or ForkServer(is_interactive=is_interactive)
         self._context = ProcessContext(
             self.fork_server,
@@ -69,7 +72,19 @@ class AttemptRunner:
 
     def create_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
         if group.stage.config.external_inputs:
-            return CheckedCall(group, self._hasher, partial(self._create_stage_call, group), on_results)
+            return CheckedCall(group, self._hasher, partial(self._create_checked_call, group), on_results)
+        return self._create_stage_call(group, on_results)
+
+    def _create_checked_call(
+        self, group: JobGroup, files: Iterable[HashedFile], on_results: ResultsCallback
+    ) -> SlotCall:
+        """A result must not get a file's new digest from modules that have cached its earlier contents."""
+        config = group.stage.config
+        if config.shares_module_state or config.in_worker or group.is_cooperative:
+            states = ((record.path, (record.sha256, signature)) for record, signature in files)
+            if self._input_histories[group.batch.stage_name].add_states(states):
+                self._guard.refuse_stage(group, "may have cached an external input that has changed")
+                self._pool.retire_processes(group.batch.stage_name)
         return self._create_stage_call(group, on_results)
 
     def _create_stage_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
