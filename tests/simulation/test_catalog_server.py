@@ -11,7 +11,8 @@ from skyledger.release.serve.catalog import load_catalog
 from skyledger.release.serve.stored import ReleaseWatcher
 from tests.simulation.cluster import SimulatedCluster
 from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA
+from tests.simulation.settings import LYRA, WESTHAVEN
+from tests.simulation.test_operations import drain_site
 
 
 async def check_leaves(cluster: SimulatedCluster, client: OperatorClient, watcher: ReleaseWatcher) -> None:
@@ -43,3 +44,23 @@ async def test_two_releases_are_served_without_the_own_site(cluster: SimulatedCl
         for each_watcher in (watcher, restarted_watcher):
             await each_watcher.update_releases()
             await check_leaves(cluster, client, each_watcher)
+
+
+@pytest.mark.slow
+@simulate_cluster(pipeline={"job_seconds": 0.1})
+async def test_release_is_read_from_holders_that_were_added_after_an_outage(
+    cluster: SimulatedCluster,
+) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        watcher = ReleaseWatcher(cluster.operators[LYRA], tasks)
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+        await watcher.update_releases()
+        watcher._follower.report_outage()
+        await watcher.update_releases()
+        await drain_site(cluster, WESTHAVEN)
+        await watcher.update_releases()
+        holders = {block: record.holders for block, record in watcher.releases["dr1"]._records.items()}
+        assert holders == {
+            each.block: each.holders for each in (await cluster.operators[LYRA].get_records()).blocks
+        }

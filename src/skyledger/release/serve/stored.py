@@ -89,6 +89,10 @@ class StoredRelease:
         self._release = release
         self._shard_starts, _ = find_shard_cells(campaign.graph).compute_cell_ranges(INDEX_ORDER)
 
+    def set_campaign(self, campaign: Campaign) -> None:
+        """A reload replaces the ledger's copy, and only the new one learns of later holders."""
+        self._records = campaign.records
+
     async def load_collection(self) -> Collection:
         paths = list(filter(is_collection_document, self._documents))
         contents = await gather_results(map(self._read_document, paths))
@@ -268,6 +272,8 @@ class ReleaseWatcher:
             if release is None or release.root_digest.hex() != served.root_digest:
                 logger.warning("a restore has removed release %s of %s", served.root_digest, name)
                 del self.releases[name]
+            else:
+                served.set_campaign(campaigns[name])
         for name, campaign in campaigns.items():
             release = campaign.header.release
             if (
