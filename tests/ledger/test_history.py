@@ -1,5 +1,7 @@
 """R25: a copy's position is recognized only in the history that it came from."""
 
+import pytest
+
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.protocol.ledger import HistoryPosition, Proposal, UpgradeCluster
 
@@ -27,3 +29,10 @@ def test_every_earlier_position_survives_a_snapshot():
 def test_position_of_an_undone_history_is_refused_before_and_after_the_ledger_passes_it():
     assert not contains_position(build_machine({4: 71}), 7, 71)
     assert not contains_position(build_machine({4: 71, 6: 73, 9: 73}), 7, 71)
+
+
+@pytest.mark.parametrize("token", [0, 71])
+def test_lost_entry_is_refused_at_an_index_that_the_restored_log_has_filled_without_a_command(token):
+    machine, copy = build_machine({4: token, 9: 73}), build_machine({4: token, 5: token}).ledger
+    assert [sequence for sequence in range(4, 10) if contains_position(machine, sequence, token)] == [4]
+    assert not copy.is_prefix_of(machine.ledger.build_delta(copy.sequence))

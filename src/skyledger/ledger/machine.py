@@ -65,7 +65,10 @@ class LedgerMachine:
         proposal = PROPOSAL_CODEC.decode(data)
         self._entry_version = read_version(data)
         self._raise_version(self._entry_version)
+        previous_position = self.ledger.position
         self.ledger.sequence, self.ledger.leader_token = index, proposal.leader_token
+        if self._entry_version > 5:
+            self.ledger.history.record_gap(previous_position, self.ledger.position)
         self.ledger.history.record_entry(self.ledger.position)
         open_campaigns = self.ledger.list_open_campaigns()
         decision = self._decide_proposal(index, proposal)
