@@ -4,15 +4,17 @@ import hashlib
 import logging
 import os
 import shutil
+import sqlite3
 import tempfile
 import time
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
 from skyledger.pipeline import submission
 from skyledger.pipeline.own_files import OwnFiles
-from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline, verify_code
+from skyledger.pipeline.versions import CODE_DIGEST_VERSION, is_same_pipeline, pin_pipeline, verify_code
 from skyledger.software.records import UNOBSERVED_KEY, Record
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
@@ -84,11 +86,48 @@ def test_argument_that_names_no_file_is_refused(directory):
         pin_pipeline(SPEC, directory)
 
 
-def test_version_of_an_earlier_release_is_compared_by_its_settings(directory):
-    stored = replace(SPEC, code_digest="0", code_digest_version=4, files=("config", "bin/weights.py"))
-    assert is_same_pipeline(SPEC, directory, stored)
+@pytest.fixture
+def earlier_spec(directory):
+    """`bin/weights.py` is a script that the command may run by a name from data."""
+    write_files(directory, {"helper.py": "gain = 1"})
+    patch = replace(SPEC.patch, reachable_scripts={"bin/weights.py": hashlib.sha256(b"# 1").hexdigest()})
+    fields = {"code_digest": EARLIER_DIGEST, "code_digest_version": 4, "imported_modules": ("helper",)}
+    return replace(SPEC, patch=patch, files=("config", "bin/stack"), **fields)
+
+
+def test_version_of_an_earlier_release_is_compared_by_its_settings(directory, earlier_spec):
+    assert is_same_pipeline(SPEC, directory, earlier_spec)
     for fields in ({"parameters": {"gain": 1}}, {"files": ("flats",)}):
-        assert not is_same_pipeline(replace(SPEC, **fields), directory, stored)
+        assert not is_same_pipeline(replace(SPEC, **fields), directory, earlier_spec)
+
+
+def test_site_may_lack_a_reachable_script(directory, earlier_spec):
+    (directory / "bin/weights.py").unlink()
+    own_files = OwnFiles(earlier_spec, directory, verify_code(earlier_spec, directory))
+    write_files(directory, {"bin/weights.py": "gain = 22"})
+    assert "weights.py was rewritten" in own_files.find_contradiction(UNOBSERVED_RECORD)
+
+
+@pytest.mark.parametrize("files", [("config",), ("config/gains.db",)])
+@pytest.mark.parametrize("code_digest_version", [4, 5, CODE_DIGEST_VERSION])
+def test_readers_of_a_database_do_not_change_the_version(directory, code_digest_version, files):
+    path = directory / "config/gains.db"
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript("pragma journal_mode = wal; create table gains (gain);")
+    unpinned = PipelineSpec("1", SPEC.image, SPEC.image, files=files)
+    spec = replace(pin_pipeline(unpinned, directory), code_digest_version=code_digest_version)
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("select * from gains")
+        assert (directory / "config/gains.db-shm").exists()
+        snapshot = verify_code(spec, directory)
+        assert is_same_pipeline(unpinned, directory, spec)
+        assert pin_pipeline(unpinned, directory).stages == spec.stages
+    assert snapshot.find_changed_path() is None
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript("insert into gains values (2)")  # It stays in the log.
+        if files == ("config",) or code_digest_version == 4:  # Otherwise the job's record has the log.
+            with pytest.raises(InputError, match="the installed code has digest"):
+                verify_code(spec, directory)
 
 
 def test_worker_may_have_the_package_installed(directory, tmp_path, monkeypatch):
@@ -246,16 +285,17 @@ def test_password_file_is_omitted_without_a_key(directory):
     assert "g.fits was not submitted, because only its owner" in problem
 
 
-@pytest.mark.parametrize("name", ["helper.py", "digest_package/gain.py", "flats/g.fits", "bin/stack"])
-def test_version_of_an_earlier_release_refuses_an_edited_file(directory, name):
-    write_files(directory, {"helper.py": "gain = 1"})
-    stored = replace(SPEC, code_digest=EARLIER_DIGEST, code_digest_version=4, imported_modules=("helper",))
-    own_files = OwnFiles(stored, directory, verify_code(stored, directory))
+@pytest.mark.parametrize(
+    "name", ["helper.py", "digest_package/gain.py", "flats/g.fits", "bin/stack", "bin/weights.py"]
+)
+def test_version_of_an_earlier_release_refuses_an_edited_file(directory, earlier_spec, name):
+    own_files = OwnFiles(earlier_spec, directory, verify_code(earlier_spec, directory))
     assert own_files.find_contradiction(UNOBSERVED_RECORD) is None
     write_files(directory, {name: "gain = 22"})
     assert f"{name} was rewritten" in own_files.find_contradiction(UNOBSERVED_RECORD)
     with pytest.raises(InputError, match="`skyledger pipeline update` with a new version"):
-        verify_code(stored, directory)
+        verify_code(earlier_spec, directory)
+    assert not is_same_pipeline(SPEC, directory, earlier_spec)
 
 
 def test_worker_may_have_its_pipeline_directory_inside_the_package(directory, tmp_path, monkeypatch):

@@ -34,3 +34,14 @@ def test_record_that_shows_a_marker_replaces_its_conflict_by_a_warning():
         use = SoftwareUse("lyra", "image", None, "1", record.digest, None, "worker")
         comparison.add_use(use, record.encode())
         assert [finding.kind for finding in comparison.list_findings()] == expected
+
+
+def test_sites_may_differ_in_an_own_file_only_in_a_version_of_an_earlier_build():
+    for code_digest_version, expected in ((4, []), (5, [FindingKind.CONFLICT])):
+        pipeline = replace(PIPELINE, code_digest_version=code_digest_version)
+        comparison = SoftwareComparison(list_comparison_rules([pipeline], None))
+        for site in ("lyra", "westhaven"):
+            record = Record({("content", "{pipeline}/site.json"): site})
+            use = SoftwareUse(site, "image", None, "1", record.digest, None, "worker")
+            comparison.add_use(use, record.encode())
+        assert [finding.kind for finding in comparison.list_findings()] == expected

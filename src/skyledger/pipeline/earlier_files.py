@@ -10,6 +10,7 @@ from typing import Any
 
 from skyledger.config.command import PIPELINE_PREFIX, expand_placeholders, list_placeholders, qualify_program
 from skyledger.pipeline.submission import list_visible_files
+from skyledger.software.databases import LOG_SUFFIX, is_companion_file
 from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.errors import InputError
 
@@ -29,6 +30,12 @@ def find_imported_file(module_name: str, directory: Path | None) -> Path:
             if path.is_file():
                 return path
     raise InputError(f"pipeline: imported module {module_name!r} is neither installed nor in {directory}")
+
+
+def find_database_logs(files: Mapping[str, Path]) -> dict[str, Path]:
+    """Return the log of each SQLite database in `files`. Digest version 4 covers it without its directory."""
+    logs = {name + LOG_SUFFIX: Path(f"{path.resolve()}{LOG_SUFFIX}") for name, path in files.items()}
+    return {name: path for name, path in logs.items() if path.is_file() and is_companion_file(str(path))}
 
 
 def list_command_names(spec: PipelineSpec, key: str, directory: Path) -> Iterator[str]:

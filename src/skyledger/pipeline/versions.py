@@ -15,19 +15,20 @@ import msgspec
 from msgspec.structs import replace
 
 from skyledger.config.command import PIPELINE_PREFIX, list_placeholders, qualify_program
-from skyledger.pipeline.earlier_files import find_imported_file, list_command_names
+from skyledger.pipeline.earlier_files import find_database_logs, find_imported_file, list_command_names
 from skyledger.pipeline.submission import (
     decode_submission,
     is_hidden,
     list_visible_files,
     record_submitted_files,
 )
+from skyledger.software.databases import INDEX_SUFFIX, is_companion_file, is_empty_log
 from skyledger.software.records import conceal_digest
 from skyledger.specs.pipeline import CONTAINER_DIGEST, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
 
-CODE_DIGEST_VERSION = 5
+CODE_DIGEST_VERSION = 6
 _PLAIN_PATH = re.compile(r"[\w./+-]+")  # Any other argument may be a list, a pattern or a shell command.
 
 
@@ -42,14 +43,16 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path, record_key: bytes = 
         key: replace(
             stage,
             code_digest=_hash_files(_find_entry_files(key, stage, directory)),
-            files_digest=_hash_files(_find_declared_files(spec.files + stage.files, directory)),
+            files_digest=_hash_files(
+                _omit_reader_files(_find_declared_files(spec.files + stage.files, directory))
+            ),
         )
         for key, stage in spec.stages.items()
     }
     return replace(
         spec.replace_stages(stages),
         code_digest_version=CODE_DIGEST_VERSION,
-        code_digest=_hash_files(code_files := find_code_files(spec, directory)),
+        code_digest=_hash_files(code_files := _omit_reader_files(find_code_files(spec, directory))),
         submitted_files=record_submitted_files(spec, directory, set(code_files.values()), record_key),
     )
 
@@ -63,17 +66,43 @@ def verify_code(spec: PipelineSpec, directory: Path | None) -> FileSnapshot:
     has_synthetic_stage = any(stage.is_synthetic for stage in spec.stages.values())
     if not spec.has_records and (has_synthetic_stage or not spec.code_digest):
         return FileSnapshot(())
-    files = find_code_files(spec, directory) if spec.has_records else _find_earlier_files(spec, directory)
-    snapshot = FileSnapshot(
-        str(path) for name, path in files.items() if is_hidden(f"/{name}") or not spec.has_records
+    all_files = find_code_files(spec, directory) if spec.has_records else _find_earlier_files(spec, directory)
+    files = _omit_reader_files(all_files)
+    scripts = [
+        (directory / name, digest)
+        for stage in spec.stages.values()
+        for name, digest in stage.reachable_scripts.items()
+        if directory
+    ]
+    paths = [path for name, path in files.items() if is_hidden(f"/{name}") or not spec.has_records]
+    snapshot = FileSnapshot(map(str, [*paths, *(path for path, _ in scripts)]))
+    remedy = (
+        ""
+        if spec.has_records
+        else "; restore its files, or run `skyledger pipeline update` with a new version"
     )
-    if (digest := _hash_files(files)) != spec.code_digest:
-        remedy = "; restore its files, or run `skyledger pipeline update` with a new version"
+    digest = _hash_files(files)
+    # Digest versions other than 4 and 6 cover the files of readers that existed at submission.
+    if digest != spec.code_digest and (files == all_files or _hash_files(all_files) != spec.code_digest):
         raise InputError(
             f"the installed code has digest {digest[:12]}, but pipeline version "
-            f"{spec.version!r} has code_digest {spec.code_digest[:12]}{'' if spec.has_records else remedy}"
+            f"{spec.version!r} has code_digest {spec.code_digest[:12]}{remedy}"
         )
+    for path, submitted_digest in scripts:  # A site may lack a script that its jobs never run.
+        if path.is_file() and _hash_file(path).hex() != submitted_digest:
+            raise InputError(
+                f"the script {path} differs from that of pipeline version {spec.version!r}{remedy}"
+            )
     return snapshot
+
+
+def _omit_reader_files(files: Mapping[str, Path]) -> dict[str, Path]:
+    """Readers of a SQLite database in WAL mode create an index and an empty log, which have no data."""
+    return {
+        name: path
+        for name, path in files.items()
+        if not (is_empty_log(str(path)) or (name.endswith(INDEX_SUFFIX) and is_companion_file(str(path))))
+    }
 
 
 def _find_earlier_files(spec: PipelineSpec, directory: Path | None) -> dict[str, Path]:
@@ -86,17 +115,25 @@ def _find_earlier_files(spec: PipelineSpec, directory: Path | None) -> dict[str,
             files |= _find_package_files(key, stage.module_name, directory)
         elif directory:
             names += list_command_names(spec, key, directory)
-    return files | _find_declared_files(names, directory)
+    declared_files = _find_declared_files(names, directory)
+    return (
+        files | declared_files | (find_database_logs(declared_files) if spec.code_digest_version == 4 else {})
+    )
 
 
 def is_same_pipeline(
     spec: PipelineSpec, directory: Path, stored: PipelineSpec, record_key: bytes = b""
 ) -> bool:
     """Whether `stored` is the unpinned `spec` with its files. New files in `directory` do not count."""
+    if _encode_settings(spec, stored) != _encode_settings(stored, stored):
+        return False
+    try:
+        verify_code(stored, directory)
+    except InputError:
+        return False
     if not stored.has_records:
         # An earlier release added the files that it had inferred to `files`.
-        has_files = set(spec.list_files()) <= set(stored.list_files())
-        return has_files and _encode_settings(spec, stored) == _encode_settings(stored, stored)
+        return set(spec.list_files()) <= set(stored.list_files())
     pinned = pin_pipeline(spec, directory, record_key)
     stored_files, files = (
         {
@@ -105,11 +142,8 @@ def is_same_pipeline(
         }
         for item in (stored, pinned)
     )
-    return (
-        all(files.get(name) == digest for name, digest in stored_files.items())
-        and (pinned.code_digest, pinned.list_files()) == (stored.code_digest, stored.list_files())
-        and _encode_settings(spec, stored) == _encode_settings(stored, stored)
-    )
+    has_same_files = all(files.get(name) == digest for name, digest in stored_files.items())
+    return has_same_files and pinned.list_files() == stored.list_files()
 
 
 def _encode_settings(spec: PipelineSpec, stored: PipelineSpec) -> bytes:
@@ -213,9 +247,13 @@ def _list_sources(top_module: ModuleSpec | None, module_name: str) -> dict[str, 
 def _hash_files(files: Mapping[str, Path]) -> str:
     digest = hashlib.sha256()
     for name, path in sorted(files.items()):
-        try:
-            with path.open("rb") as file:
-                digest.update(name.encode() + b"\0" + hashlib.file_digest(file, "sha256").digest())
-        except OSError as error:
-            raise InputError(f"cannot read the pipeline's file {path}: {error.strerror}") from error
+        digest.update(name.encode() + b"\0" + _hash_file(path))
     return digest.hexdigest()
+
+
+def _hash_file(path: Path) -> bytes:
+    try:
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").digest()
+    except OSError as error:
+        raise InputError(f"cannot read the pipeline's file {path}: {error.strerror}") from error

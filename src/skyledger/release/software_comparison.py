@@ -99,7 +99,8 @@ class SoftwareComparison:
         if new_names := {(group, name) for _, name in select_shared_facts(record)} - self._own_names:
             self._own_names |= new_names
             self.own_file_uses.append(use)
-        for scope in (group, ("", *group[1:])):
+        # In a version of an earlier build, sites may differ in the own files that its digests omit.
+        for scope in (group, ("", *group[1:])) if rule.requires_observation else (group,):
             if scope not in self._detectors:
                 self._detectors[scope] = ConflictDetector(rule.unchecked_inputs, own_files_only=not scope[0])
             self._detectors[scope].add_record(record, use)
