@@ -22,7 +22,7 @@ A second instance had two independent sources. Reuse applied the rules and ignor
 
 ## Fix
 
-- A rule for any instance applies to all.
+- A rule for any instance applies to all. Later relatives inherit it under the first instance's name too, and apply it to a campaign that had ignored it.
 - A second instance reuses a row only if every output has the digest of the first instance's accepted row. The store has that manifest among the block's inputs.
 - An update's waivers are checked for the stage that each unaccepted stage repeats.
 - Found by reading: an adoption checks no software record, so an update could also remove `reuse_environments` or `unchecked_inputs` without effect. Reused rows are now adopted only while those keys are the same in all of the campaign's versions.

@@ -7,6 +7,7 @@ from skyledger.software.own_changes import find_changed_own_file
 from skyledger.software.records import UNOBSERVED_KEY, Record
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.reuse import Origin, ReuseSpec
+from tests.simulation.graphs import CHAIN
 
 STAGE = StageSpec(("image",), function="stages:run", code_digest="a")
 
@@ -46,6 +47,27 @@ def test_removing_an_unchecked_column_prevents_reuse():
     unchecked = build_pipeline(unchecked_inputs=("row.path",))
     assert list_differences(unchecked, build_pipeline()) == ["unchecked_inputs, which had row.path"]
     assert list_differences(build_pipeline(), unchecked) == []
+
+
+def test_declared_columns_are_part_of_the_fingerprint_of_the_catalog_readers():
+    def declare_columns(*columns, code_digest_version=6):
+        pipeline = replace(CHAIN.build_pipeline(), code_digest_version=code_digest_version)
+        specs = {name: replace(spec, code_digest="a") for name, spec in pipeline.stages.items()}
+        specs["measure"] = replace(
+            specs["measure"], catalog_columns=("ra: float64", "dec: float64", *columns)
+        )
+        return pipeline.replace_stages(specs)
+
+    def list_changed_stages(pipeline):
+        origin = Origin("dr1", declare_columns(code_digest_version=5))
+        return [
+            name for name in pipeline.stages if ReuseSpec((), ()).list_differences(pipeline, origin, name)
+        ]
+
+    assert list_changed_stages(declare_columns()) == []
+    assert list_changed_stages(declare_columns("flux: float64")) == ["measure", "force"]
+    # An earlier release with such reused rows must still verify.
+    assert list_changed_stages(declare_columns("flux: float64", code_digest_version=5)) == ["measure"]
 
 
 def test_reuse_versions_waives_only_the_files_that_an_earlier_build_added():

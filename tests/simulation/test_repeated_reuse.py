@@ -1,5 +1,6 @@
 """In a successor, the first instance of a repeated stage decides what the second has. The dry run agrees."""
 
+import dataclasses
 from collections import Counter
 from typing import Any
 from unittest import mock
@@ -10,6 +11,7 @@ from pyroaring import BitMap
 
 from skyledger.config.reuse import RerunConfig
 from skyledger.protocol.control import ExcludeJobs, JobSet, UpdatePipeline
+from skyledger.specs.reuse import RerunRule
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster, run_cluster
 from tests.simulation.graphs import REPEATS, Graph
 from tests.simulation.invariants.reuse import read_accepted_rows
@@ -31,6 +33,14 @@ WITHOUT_SECOND_INSTANCE = Graph(
     )
 )
 IMAGE_COUNT = 2 * EXPOSURE_COUNT
+SETTINGS = Settings(
+    stage_graph=GRAPH,
+    exposure_count=EXPOSURE_COUNT,
+    store_count=2,
+    worker_count=1,
+    slot_count=16,
+    pipeline={"job_seconds": 0.02, "stage_seconds": {"calibrate": 1.0}},
+)
 
 
 def run_successor(source_graph=GRAPH, *, change_source=None, change_successor=None, **keys: Any):
@@ -51,15 +61,7 @@ def run_successor(source_graph=GRAPH, *, change_source=None, change_successor=No
         await cluster.finish_campaign()
         await cluster.verify_release()
 
-    settings = Settings(
-        stage_graph=GRAPH,
-        exposure_count=EXPOSURE_COUNT,
-        store_count=2,
-        worker_count=1,
-        slot_count=16,
-        pipeline={"job_seconds": 0.02, "stage_seconds": {"calibrate": 1.0}},
-    )
-    run_cluster(run_campaigns, settings)
+    run_cluster(run_campaigns, SETTINGS)
     first, second = (
         {key[1:]: row for key, row in results["rows"].items() if key[0] == stage}
         for stage in ("calibrate", "pixels")
@@ -145,3 +147,17 @@ def test_reused_results_are_not_adopted_after_an_update_of_their_terms(changes) 
 
     _, _, second = run_successor(WITHOUT_SECOND_INSTANCE, change_successor=update_pipeline)
     assert {row["reused_from"] for row in second.values()} == {None if changes else "source"}
+
+
+def test_successor_applies_a_rule_that_an_earlier_build_ignored() -> None:
+    async def run_campaigns(cluster: SimulatedCluster) -> None:
+        await submit_plan(cluster, "source", plan := build_plan(REPEATS))
+        await cluster.wait_for_acceptance()
+        with mock.patch.object(RerunRule, "matches_stage", return_value=False):
+            await submit_plan(cluster, "wrong", plan, reuse_from="source", rerun=RerunConfig(stage="pixels"))
+            await cluster.wait_for_acceptance()
+        estimate = await submit_plan(cluster, CAMPAIGN, plan, reuse_from="wrong")
+        assert estimate.stages["calibrate"].reasons == {"a rerun selector matches": IMAGE_COUNT}
+        await cluster.finish_campaign()
+
+    run_cluster(run_campaigns, dataclasses.replace(SETTINGS, stage_graph=REPEATS))

@@ -277,10 +277,11 @@ async def test_reused_result_conflicts_with_a_later_change(cluster):
         await publish_release(cluster.operators[LYRA])
 
 
+@mock.patch("skyledger.pipeline.loader.verify_code", lambda *_: None)
 @simulate_cluster(**SETTINGS)
 async def test_own_file_must_be_equal_at_all_sites(cluster):
     with add_facts(lambda worker: {("content", "{pipeline}/gain.txt"): str(worker.startswith(NORTHMOOR))}):
-        await run_campaign(cluster, "a", build_plan(cluster))
+        await run_campaign(cluster, "a", update_stages(build_plan(cluster)))
     await asyncio.sleep(5)
     assert "{pipeline}/gain.txt" in (await list_problems(cluster, ProblemKind.ENVIRONMENTS))[0].cause
     with pytest.raises(

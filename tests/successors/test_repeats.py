@@ -113,7 +113,7 @@ def test_rules_and_waivers_of_either_instance_apply_to_both(tmp_path):
         rerun = [{"stage": "pixels", "exposure": 1}]
         assert chain.run_campaign("dr2", reuse_from="dr1", rerun=rerun) == {"dr1": 2, "dr2": 1}
 
-        # The rule of dr2 applies to its sibling too.
+        # The rule of dr2 applies to its sibling, which has no stage of that name.
         chain.flats[2] = "c"
         keys = {"version": "2", "reuse_versions": ["1"], "rerun": [{"stage": "calibrate", "exposure": 2}]}
-        assert chain.run_campaign("dr3", "pixels", reuse_from="dr1", **keys) == {"dr1": 1, "dr3": 2}
+        assert chain.run_campaign("dr3", "recalibrate", reuse_from="dr1", **keys) == {"dr1": 1, "dr3": 2}

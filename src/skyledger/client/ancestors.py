@@ -144,18 +144,28 @@ async def read_rejections(
             and spec.reuse
             and name not in (config.name, *config.ignore_reruns_of)
         ):
-            rules = spec.reuse.list_own_rules()
+            own_rules = spec.reuse.list_own_rules()
+            # `config` may lack a rule's second instance, or have it under another name.
+            first_rules = [
+                first for rule in own_rules if (first := rule.select_first_instance(spec.pipeline)) != rule
+            ]
+            rules = (*own_rules, *first_rules)
             for source, ancestor in sources.items():
                 lineage = _list_lineage(ancestor.records.spec)
                 if lineage.isdisjoint(_list_lineage(spec)):
                     continue
                 if source in earlier_names:
                     rejections[source] += rules
-                elif any(
+                    continue
+                may_ignore = any(
                     _may_ignore_rules(successors[item], name) for item in lineage - earlier_names - {name}
-                ):
-                    origins = tuple(sorted(lineage & earlier_names))
-                    rejections[source] += tuple(replace(rule, campaigns=origins) for rule in rules)
+                )
+                # Before cluster version 6, a campaign did not apply its own `first_rules`.
+                unapplied, origins = (
+                    rules if may_ignore else first_rules,
+                    tuple(sorted(lineage & earlier_names)),
+                )
+                rejections[source] += tuple(replace(rule, campaigns=origins) for rule in unapplied)
         earlier_names.add(name)
     return rejections
 

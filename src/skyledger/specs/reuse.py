@@ -161,9 +161,18 @@ class ReuseSpec(StoredMap, frozen=True):
             differences += [
                 f"unchecked_inputs, which had {name}" for name in removed if name.startswith("row.")
             ]
+        if pipeline.code_digest_version >= 6 and _reads_catalog(pipeline, stage):
+            # An empty catalog has no bytes, so its reader takes the columns from this key.
+            catalogs = pipeline.catalog_stage, origin.pipeline.catalog_stage
+            if len({tuple(item.parse_table_columns("catalog").items()) for item in catalogs}) > 1:
+                differences.append("the catalog_columns that it reads")
         if is_strict and version not in (pipeline.version, *self.reuse_versions.get(stage, ())):
             differences.append("version")  # R18.2
         return differences + _list_code_differences(pipeline, origin, stage)
+
+
+def _reads_catalog(pipeline: PipelineSpec, stage: StageName) -> bool:
+    return any(item.output == "catalog" for item in pipeline.list_inputs(stage))
 
 
 def _get_record_terms(spec: StageSpec) -> object:
