@@ -20,14 +20,20 @@ from skyledger.registry.machine import RegistryMachine
 from tests.golden.test_logs import convert_result
 from tests.simulation import (
     test_catalog_schemas,
+    test_down_stores,
     test_expected_failures,
+    test_graphs,
     test_operations,
     test_outages,
+    test_repeats,
+    test_replacement,
+    test_site_changes,
     test_submission,
     test_triage,
 )
 from tests.simulation.invariants.monitor import Monitor
 from tests.simulation.seeds import run_seed
+from tests.simulation.settings import SITES
 
 ENTRIES_PER_SNAPSHOT = 8
 
@@ -52,7 +58,12 @@ SIMULATIONS = [
     test_submission.test_supersession_saves_finished_blocks_and_counts_the_other_done_jobs,
     test_triage.test_failed_jobs_are_explained_then_retried_and_excluded,
     test_triage.test_isolated_site_pauses_itself_across_a_failover,
-    *(partial(run_seed, seed) for seed in (0, 1, 11, 13, 14, 15, 16, 19, 27, 31)),
+    test_graphs.test_readers_wait_for_the_approval_of_an_accepted_result,
+    test_repeats.test_kept_packs_are_dropped_before_the_stores_fill,
+    test_replacement.test_a_new_leader_refuses_a_replaced_store,
+    partial(test_down_stores.test_campaign_publishes_while_one_of_two_stores_is_dead_at_several_sites, SITES),
+    partial(test_site_changes.test_release_survives_a_loss_a_rebuild_and_another_loss, ()),
+    *(partial(run_seed, seed) for seed in (0, 1, 11, 13, 14, 15, 16, 19, 27, 31, 5_000_013)),
 ]
 
 
