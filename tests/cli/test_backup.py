@@ -16,6 +16,9 @@ from skyledger.deploy.backup.trees import StorageTree, TreeEntry
 from skyledger.node.directory import lock_data_directory
 from skyledger.node.registry import initialize_registry
 from skyledger.node.stamp import build_stamp, check_directory, read_stamp, write_stamp
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.store.container import encode_prefix
+from skyledger.store.layout import format_path
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import NodeRefusedError
 
@@ -105,6 +108,27 @@ def test_backup_can_be_repeated_and_never_replaces_an_earlier_one(run_json, tmp_
     assert f"an earlier backup of {STORE}" in run_json("backup", "backup", expected_exit_code=2)
     assert read_files(tmp_path / "backup") == expected
     assert "is inside the data directory" in run_json("backup", f"data/{STORE}/copy", expected_exit_code=2)
+
+
+def test_backup_does_not_pass_off_an_earlier_copy_of_the_storage(run_json, tmp_path):
+    run_json("backup", "backup", f"--node={STORE}")
+    write_file(tmp_path / "storage" / CLUSTER_ID / "lyra/probes/generation-2", b"")
+    run_json("backup", "backup", f"--node={STORE}")
+    write_file(tmp_path / "storage" / CLUSTER_ID / "lyra/files/dr1/1/pack", b"later")
+    assert "an earlier backup of file:" in run_json(
+        "backup", "backup", f"--node={STORE}", expected_exit_code=2
+    )
+
+
+def test_restore_replaces_a_corrupt_file_on_the_storage(run_json, tmp_path):
+    file = FileRef("dr1", 0, 1, FileKind.PUBLISHED, bytes(32), 4)
+    path = tmp_path / "storage" / CLUSTER_ID / "lyra" / format_path(file, "files/dr1/0")
+    write_file(path, contents := encode_prefix(file, b"pack") + b"pack")
+    run_json("backup", "backup", f"--node={STORE}")
+    for data, file_count in ((contents, 0), (b"", 1), (contents[:-1] + b"!", 1)):
+        path.write_bytes(data)
+        (storage,) = run_json("restore", "backup", f"--node={STORE}", "--replace")["storages"]
+        assert (storage["added_file_count"], path.read_bytes()) == (file_count, contents)
 
 
 def test_no_node_starts_on_a_backup(run_json, cluster, tmp_path):

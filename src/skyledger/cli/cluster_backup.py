@@ -71,6 +71,17 @@ def restore_machine(
             "A rehearsal then starts without its third site.",
         ),
     ] = False,
+    omits_third_site: Annotated[
+        bool,
+        typer.Option(
+            "--without-third-site",
+            help="State that one voting site is lost, or has no newer backup than the other two.",
+        ),
+    ] = False,
+    allows_lost_results: Annotated[
+        bool,
+        typer.Option("--allow-lost-results", help="Roll back although the backup lacks accepted results."),
+    ] = False,
     omits_storage: WithoutStorageOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -78,7 +89,14 @@ def restore_machine(
     cluster = load_cluster(cluster_path)
     nodes = select_nodes(cluster, requested_hosts or [], sites or [], names or [])
     data_directory = data_directory or cluster_path.parent / "data"
-    options = RestoreOptions(has_new_identity, rolls_back_ledger, replaces_data, not omits_storage)
+    options = RestoreOptions(
+        has_new_identity,
+        rolls_back_ledger,
+        replaces_data,
+        not omits_storage,
+        omits_third_site,
+        allows_lost_results,
+    )
     with _report_os_errors("restore"):
         report = restore_backup(cluster, cluster_path, nodes, data_directory, backup_directory, options)
     if as_json:
@@ -113,3 +131,8 @@ def _print_restore_report(report: RestoreReport, options: RestoreOptions) -> Non
         print(
             f"Restore the site's other machines, then run `skyledger cluster up`. It rejoins once {count} up"
         )
+        if report.needs_all_sites:
+            print(
+                "Any voting site may have the newest backup, so two restored ones wait for the third. "
+                "If that is lost, repeat this command with --replace --without-third-site"
+            )

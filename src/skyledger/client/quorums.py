@@ -33,6 +33,7 @@ def find_quorum_problems(site: str, replies: Mapping[str, NodeStatus | None]) ->
     for name, views in groups.items():
         if nodes := sorted({node for view in views for node in view.awaited_nodes}):
             cause = f"{name} has no quorum and waits for {', '.join(nodes)}"
-            yield Problem(
-                ProblemKind.NO_QUORUM, cause, "start or reconnect them; see `skyledger cluster check`"
-            )
+            remedy = "start or reconnect them; see `skyledger cluster check`"
+            if name == "the ledger" and any(status.is_rejoining for status in statuses.values()):
+                remedy += ", and 'Restore several sites' in the runbook if they are lost"
+            yield Problem(ProblemKind.NO_QUORUM, cause, remedy)

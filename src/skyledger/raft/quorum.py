@@ -20,7 +20,13 @@ class Membership:
 
     def has_quorum(self, replies: Mapping[str, Status], *, needs_all_sites: bool = False) -> bool:
         site_count = sum(self.has_site_quorum(nodes, replies) for nodes in self._sites)
-        return site_count == len(self._sites) if needs_all_sites else site_count > len(self._sites) // 2
+        if needs_all_sites and not all(self._has_site_replied(nodes, replies) for nodes in self._sites):
+            return False
+        return site_count > len(self._sites) // 2
+
+    def _has_site_replied(self, nodes: Sequence[str], replies: Mapping[str, Status]) -> bool:
+        """A blank site is no part of a quorum, but its nodes refuse a log that is older than theirs."""
+        return self.has_site_quorum(nodes, replies) or all(_is_counted(node, replies) for node in nodes)
 
     def has_site_quorum(self, nodes: Sequence[str], replies: Mapping[str, Status]) -> bool:
         """Return whether f+1 voters replied, or all 2f+1 `nodes` did and at most f are blank."""

@@ -106,6 +106,15 @@ class Archive:
             if file.tell() != self._end_offset or digest.hexdigest() != self.checksum:
                 raise self._build_error("its SHA-256 checksum is wrong")
 
+    def scan_entries(self) -> Iterator[TreeEntry]:
+        """Like `read_entries`, but skip the contents that the caller does not read, and verify nothing."""
+        with self.path.open("rb") as file:
+            file.seek(self._body_offset)
+            while (line := file.readline(MAX_LINE_BYTES)) != _END_LINE:
+                path, size = self._decode_entry(line, self._end_offset - (offset := file.tell()))
+                yield TreeEntry(path, size, read_chunks(file.read, size or 0, str(self.path)))
+                file.seek(offset + (size or 0))
+
     def _decode_header(self, line: bytes) -> ArchiveHeader:
         match = _HEADER_LINE.fullmatch(line)
         if not match or hashlib.sha256(match[2]).hexdigest().encode() != match[1]:

@@ -18,6 +18,7 @@ from skyledger.deploy.backup.archive import (
 from skyledger.deploy.backup.nodes import get_storage_url, lock_stopped_nodes, validate_directory, verify_logs
 from skyledger.deploy.backup.trees import StorageTree, read_directory
 from skyledger.protocol.deployment import Stamp
+from skyledger.store.layout import FILES_DIRECTORY
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
 
@@ -59,7 +60,7 @@ def create_backup(
             if includes_storage and stamp and (url := get_storage_url(cluster, node))
         }
         for node in nodes:
-            _check_existing_archives(node, data_directory / node.name, backup_directory, node in storages)
+            _check_existing_archives(node, data_directory / node.name, backup_directory, storages.get(node))
         LocalDisk(backup_directory)  # Creates it.
         LocalDisk(backup_directory.resolve().parent).sync_directory("")
         # The storage comes last, so that a repeated call never keeps a copy that is older than the nodes'.
@@ -82,10 +83,12 @@ def _open_storage(url: str, stamp: Stamp, site: str) -> StorageTree:
     return tree
 
 
-def _check_existing_archives(node: Node, directory: Path, backup_directory: Path, has_storage: bool) -> None:
+def _check_existing_archives(
+    node: Node, directory: Path, backup_directory: Path, storage: StorageTree | None
+) -> None:
     """Success must mean that the backup is intact, and has the node's current data."""
     storage_name = format_storage_name(node.site)
-    has_storage_archive = has_storage and get_archive_path(backup_directory, storage_name).exists()
+    has_storage_archive = storage is not None and get_archive_path(backup_directory, storage_name).exists()
     if get_archive_path(backup_directory, node.name).exists():
         archive = Archive(backup_directory, node.name)
         archive.verify_contents()
@@ -94,5 +97,13 @@ def _check_existing_archives(node: Node, directory: Path, backup_directory: Path
         is_current = not has_storage_archive
     if not is_current:
         raise InputError(f"{backup_directory} has an earlier backup of {node.name}; name a new directory")
-    if has_storage_archive:
-        Archive(backup_directory, storage_name).verify_contents()
+    if storage and has_storage_archive:
+        # The store's own directory never changes, and the other stores keep rewriting their probes.
+        paths = {entry.path for entry in Archive(backup_directory, storage_name).read_entries()}
+        files = (
+            entry.path for entry in storage.read_entries() if entry.path.startswith(f"{FILES_DIRECTORY}/")
+        )
+        if not paths.issuperset(files):
+            raise InputError(
+                f"{backup_directory} has an earlier backup of {storage.url}; name a new directory"
+            )

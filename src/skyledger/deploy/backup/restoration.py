@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
 from skyledger.deploy.backup.archive import Archive, format_storage_name, get_archive_path
+from skyledger.deploy.backup.consistency import compare_backups
 from skyledger.deploy.backup.installation import Installation
 from skyledger.deploy.backup.nodes import (
     get_storage_url,
@@ -39,6 +40,8 @@ class RestoreOptions:
     rolls_back_ledger: bool = False
     replaces_data: bool = False
     includes_storage: bool = True
+    omits_third_site: bool = False
+    allows_lost_results: bool = False
 
 
 class RestoredNode(msgspec.Struct, frozen=True):
@@ -57,6 +60,7 @@ class RestoreReport(msgspec.Struct, frozen=True):
     cluster_id: str | None  # None if no node is selected.
     nodes: list[RestoredNode]
     storages: list[RestoredStorage]
+    needs_all_sites: bool = False  # The ledger's first election waits for every voting site.
 
 
 def restore_backup(
@@ -78,13 +82,20 @@ def restore_backup(
         rolls_back_ledger = options.rolls_back_ledger or options.has_new_identity
         if not rolls_back_ledger:
             _check_remaining_quorum(cluster, nodes)
+        needs_all_sites = rolls_back_ledger and _compare_sites(cluster, backup_directory, options)
         for node in nodes:
             (data_directory / node.name).mkdir(parents=True, exist_ok=True)
         stack.enter_context(lock_stopped_nodes(nodes, data_directory))
         installations = {
             node: Installation(
                 data_directory / node.name,
-                (backup.checksum, cluster_id, options.rolls_back_ledger, cluster.get_incarnation(node.name)),
+                (
+                    backup.checksum,
+                    cluster_id,
+                    options.rolls_back_ledger,
+                    cluster.get_incarnation(node.name),
+                    options.omits_third_site,
+                ),
             )
             for node, backup in backups.items()
         }
@@ -118,7 +129,7 @@ def restore_backup(
                 verify_logs(disk, f"the backup of {node.name}", "use another backup")
                 keeps_ledger = rolls_back_ledger or stamp.follows_ledger
                 mark_as_restored(disk, cluster.get_incarnation(node.name), rolls_back_ledger=keeps_ledger)
-                if options.has_new_identity and not options.rolls_back_ledger:
+                if needs_all_sites:
                     stamps.write_file(disk, ALL_SITES_MARKER, b"")
         if options.has_new_identity:
             mark_as_rehearsal(cluster_path)
@@ -133,7 +144,7 @@ def restore_backup(
         RestoredNode(node.name, each.directory, node in pending, each.list_replaced_directories())
         for node, each in installations.items()
     ]
-    return RestoreReport(cluster_id, reports, storages)
+    return RestoreReport(cluster_id, reports, storages, needs_all_sites and len(cluster.ledger_members) > 1)
 
 
 def mark_as_restored(disk: Disk, incarnation: int, *, rolls_back_ledger: bool) -> None:
@@ -178,6 +189,22 @@ def _check_remaining_quorum(cluster: ClusterConfig, nodes: Sequence[Node]) -> No
             "restored sites rejoin from the ledger of two other sites, and this restore leaves fewer. Select "
             "one site with --site, or pass --roll-back-ledger to discard what was committed since the backup"
         )
+
+
+def _compare_sites(cluster: ClusterConfig, backup_directory: Path, options: RestoreOptions) -> bool:
+    """Return whether the ledger's first election needs every voting site, so that the newest log wins."""
+    if options.has_new_identity:
+        return not (options.omits_third_site or options.rolls_back_ledger)
+    comparison = compare_backups(cluster, backup_directory)
+    if comparison.lost_block_counts and not options.allows_lost_results:
+        counts = " and ".join(f"{count:,} of {name}" for name, count in comparison.lost_block_counts.items())
+        raise InputError(
+            f"the newest ledger in {backup_directory} has accepted blocks that no backup there has "
+            f"({counts}), because the sites were backed up at different times. Use a backup of stopped sites "
+            "or paused campaigns, or pass --allow-lost-results: unless a site that is not restored has those "
+            "blocks, an open campaign then needs a successor with reuse_from, and a release stays incomplete"
+        )
+    return comparison.needs_all_sites and not options.omits_third_site
 
 
 def _check_existing_data(installation: Installation, cluster_id: str, options: RestoreOptions) -> None:

@@ -27,6 +27,10 @@ class NodeBackup:
     def site_incarnation(self) -> int:
         return self.stamp.site_incarnation if self.stamp else 0
 
+    def scan_entries(self) -> Iterator[TreeEntry]:
+        """Read only the contents that the caller asks for."""
+        return self.archive.scan_entries() if self.archive else self.read_entries()
+
 
 @contextlib.contextmanager
 def open_node_backup(backup_directory: Path, node: Node) -> Iterator[NodeBackup]:

@@ -4,6 +4,7 @@ import errno
 import hashlib
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -13,6 +14,8 @@ from skyledger.blobs.backends import open_blob_store
 from skyledger.blobs.interface import DELETION_LIFETIME_S, Blob, ExpiringDeletions
 from skyledger.config.storage import format_site_prefix, parse_storage_url
 from skyledger.node.stamp import LOCK_FILE
+from skyledger.store.container import Container, CorruptFileError
+from skyledger.store.layout import parse_name
 from skyledger.store.site_storage import MARKER_NAME
 from skyledger.system.errors import SkyledgerError
 from skyledger.system.mounts import find_missing_mount
@@ -126,13 +129,25 @@ class StorageTree:
                 )
 
     def add_missing_files(self, entries: Iterable[TreeEntry]) -> int:
-        """Return the number of files written. No existing file is changed."""
+        """Return the number of files written. An existing file is replaced only if it is corrupt."""
         file_count = 0
         for entry in entries:
-            if entry.size is not None and not self._has_file(entry.path):
+            if entry.size is not None and not self._has_intact_file(entry.path):
                 self._blobs.put_blob(f"{self._prefix}/{entry.path}", entry.chunks, entry.size)
                 file_count += 1
         return file_count
+
+    def _has_intact_file(self, path: str) -> bool:
+        if not (file := parse_name(path.rpartition("/")[2])):
+            return self._has_file(path)
+        try:
+            with closing(self._blobs.open_blob(f"{self._prefix}/{path}")) as blob:
+                (container := Container(blob, file)).verify_header()
+                container.verify_size()
+                deque(container.iterate_verified_parts(), maxlen=0)
+        except (FileNotFoundError, CorruptFileError):
+            return False
+        return True
 
     def _has_file(self, path: str) -> bool:
         """`BlobStore.has_blob` may write to the storage."""

@@ -103,7 +103,10 @@ class CampaignReporter:
         )
 
     def _find_lost_inputs(self) -> Iterator[Problem]:
-        remedy = "restart a store with a disk that has the file, or run `skyledger cancel`"
+        remedy = (
+            "restart a store with a disk that has the file, or run `skyledger submit --supersede` with a "
+            "successor that has reuse_from, which runs the lost jobs again"
+        )
         for manifest in self._replicator.list_losses(self._context.campaign):
             yield Problem(ProblemKind.LOST_FILE, describe_loss(manifest), remedy, is_blocking=True)
 
