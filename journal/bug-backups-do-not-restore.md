@@ -8,6 +8,7 @@ Found by independent testers (models) of backups, of recorded suspicions and of 
 | Backups in turns blocked an open campaign for good | The newest ledger had accepted blocks whose holders were backed up earlier | The runbook pauses campaigns first, `restore` refuses such a backup, and `status` names a successor as the remedy |
 | A repeated `cluster backup` kept an old copy of the site storage | Only the store's own directory was compared | It refuses if the storage has a file that the archive lacks |
 | `cluster restore` left corrupt files on site storage | It tested only that a name exists | It verifies each file, and replaces a corrupt one |
+| It accepted a backup from before `site rebuild`, on which no node starts | Only a starting node compared incarnations | It refuses |
 
 ## The first election
 
@@ -23,7 +24,7 @@ Revoking an acceptance would break R7 and R9 for every reader of the block. Roll
 A successor already runs the jobs whose results are gone: on real processes, with 13 lost blocks, it published and verified 30 s after its submission.
 A refusal alone would leave the survivors of a disaster with nothing, so `--allow-lost-results` overrides it.
 
-**Tests.** `tests/cli/test_backup_consistency.py`, and two in `tests/cli/test_backup.py`.
+**Tests.** `tests/cli/test_backup_consistency.py`, and three in `tests/cli/test_backup.py`.
 
 **Cost.** A restore with `--roll-back-ledger` replays nine ledgers and lists every store's archive. A restore reads the files that site storage already has.
 

@@ -131,6 +131,15 @@ def test_restore_replaces_a_corrupt_file_on_the_storage(run_json, tmp_path):
         assert (storage["added_file_count"], path.read_bytes()) == (file_count, contents)
 
 
+def test_backup_from_before_a_rebuild_is_refused(run_json, cluster, cluster_path, tmp_path):
+    run_json("backup", "backup", *NODE_OPTIONS)
+    cluster.sites["lyra"] = replace(cluster.sites["lyra"], incarnation=1)
+    write_cluster(cluster, cluster_path)
+    expected = read_files(tmp_path / "data")
+    error = run_json("restore", "backup", *NODE_OPTIONS, "--replace", expected_exit_code=2)
+    assert "belongs to incarnation 0 of lyra" in error and read_files(tmp_path / "data") == expected
+
+
 def test_no_node_starts_on_a_backup(run_json, cluster, tmp_path):
     run_json("backup", "backup", f"--node={REGISTRY}")
     with pytest.raises(NodeRefusedError, match="cluster restore"):

@@ -169,6 +169,12 @@ def write_rehearsal_stamp(disk: Disk, stamp: Stamp, cluster_id: str) -> None:
 def _find_cluster_id(cluster: ClusterConfig, cluster_path: Path, backups: dict[Node, NodeBackup]) -> str:
     names_by_id = {}
     for node, backup in backups.items():
+        if backup.site_incarnation < (incarnation := cluster.all_sites[node.site].incarnation):
+            raise InputError(
+                f"the backup of {node.name} belongs to incarnation {backup.site_incarnation} of {node.site}, "
+                f"but sites.{node.site}.incarnation is {incarnation}, so no node could start on it; use a "
+                "backup from after `site rebuild`, or select the other sites with --site"
+            )
         if backup.stamp is None:
             names_by_id[derive_cluster_id(cluster, cluster_path)] = f"{node.name}, which has no stamp,"
             continue
