@@ -19,7 +19,7 @@ and a real camera in place of `detector_size_deg`.
 **Wrong guesses.** Refusing every unpaired exclusion would refuse the documented veto, which also removes the row. Excluding by position alone would
 lose a good exposure of the same field. A first version examined only unpaired jobs, so a camera with a detector `0` kept one exclusion per exposure.
 
-**Limit.** An exposure whose id and pointing both change cannot be told from a removal and an addition.
+**Limit.** An exposure whose id and pointing both change could not be told from a removal and an addition. See bug-successor-loses-exposure-exclusion.md.
 
 **Test.** `tests/client/test_carried_exclusions.py`. **Cost.** Replacing an excluded exposure by another of the same field, in a table without times, needs `"unchanged"`.
 

@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from pyroaring import BitMap
 
@@ -19,7 +20,7 @@ CHANGE, AMBIGUITY = "have a changed row", "may have these excluded jobs"
 @pytest.fixture
 def build_campaign(tmp_path):
     def write_and_plan(
-        rows=("1,20", "2,21"), header="id,ra", detectors=(), patch_order=8, keys="", columns=""
+        rows=("1,20", "2,21"), header="id,ra", detectors=(), patch_order=8, keys="", columns="", sky=""
     ):
         (tmp_path / "visits.csv").write_text(
             f"{header},dec,rotation\n" + "".join(f"{row},-25,10\n" for row in rows)
@@ -33,7 +34,7 @@ def build_campaign(tmp_path):
             {keys}
             exposures = {{ path = "visits.csv", angle_unit = "deg", columns = {{ {columns} }} }}
             camera = {{ {camera if detectors else "detector_size_deg = [0.2, 0.2]"} }}
-            sky = {{ patch_order = {patch_order}, shard_order = 4 }}
+            sky = {{ patch_order = {patch_order}, shard_order = 4{sky} }}
             pipeline.synthetic = {{}}
         """)
         config = load_campaign(tmp_path / "campaign.toml")
@@ -42,12 +43,14 @@ def build_campaign(tmp_path):
     return write_and_plan
 
 
-def carry_jobs(earlier, job_filter, successor, intermediate=None):
-    job_sets = [
-        JobSet(block, jobs.serialize()) for block, jobs in select_jobs(earlier.plan, job_filter, None).items()
-    ]
-    record = AuditRecord(0.0, "lyra", "operator", "clouds", ExcludeJobs(job_sets))
-    records = SimpleNamespace(actions=[record], spec=earlier.config)
+def carry_jobs(earlier, job_filter, successor, intermediate=None, *, other_filters=()):
+    actions = []
+    for item in (job_filter, *other_filters):
+        job_sets = [
+            JobSet(block, jobs.serialize()) for block, jobs in select_jobs(earlier.plan, item, None).items()
+        ]
+        actions.append(AuditRecord(0.0, "lyra", "operator", "clouds", ExcludeJobs(job_sets)))
+    records = SimpleNamespace(actions=actions, spec=earlier.config)
     predecessors, distant = [(records, PlanExpander(earlier.plan))], []
     if intermediate:
         distant = [DistantPredecessor(*predecessors.pop(), [PlanExpander(intermediate.plan)])]
@@ -139,3 +142,55 @@ def test_distant_exclusion_applies_only_to_jobs_that_the_later_campaign_lacked(b
     assert carry_jobs(campaign, job_filter, campaign, reduced) == select_jobs(campaign.plan, job_filter, None)
     with pytest.raises(InputError, match=CHANGE):
         carry_jobs(campaign, job_filter, build_campaign(rows=["1,20.01", "2,21"]), reduced)
+
+
+@pytest.mark.parametrize(
+    ("header", "earlier_rows", "rows"),
+    [
+        ("id,mjd,ra", ["1,60000,20", "2,60001,21"], ["101,60000.0004,20.05", "2,60001,21"]),
+        ("id,path,ra", ["1,a.fits,20", "2,b.fits,21"], ["101,a.fits,20.05", "2,b.fits,21"]),
+        ("id,ra", ["1,20", "2,21"], ["101,20.05", "102,21"]),
+    ],
+    ids=["time", "text", "other renumbered exposure"],
+)
+def test_renumbered_exposure_with_another_pointing_is_refused(build_campaign, header, earlier_rows, rows):
+    earlier, job_filter = build_campaign(earlier_rows, header), JobFilter([("1", None)])
+    with pytest.raises(InputError, match=f"(?s){AMBIGUITY}.*exposure 1"):
+        carry_jobs(earlier, job_filter, build_campaign(rows, header))
+    assert carry_jobs(earlier, job_filter, build_campaign(rows[1:], header)) == {}
+
+
+def test_added_exposure_with_a_common_text_replaces_no_removed_one(build_campaign):
+    header, common_row = "id,mjd,program,path,ra", "2,60001,wide,b.fits,21"
+    earlier = build_campaign(["1,60000,wide,a.fits,20", common_row], header)
+    successor = build_campaign([common_row, "3,60000.002,wide,c.fits,20.05"], header)
+    assert carry_jobs(earlier, JobFilter([("1", None)]), successor) == {}
+
+
+DETECTORS = [f"n{index}" for index in range(8)]
+CONE = ", cone = { ra = 20, dec = -25, radius_deg = 0.05 }"
+IMAGE_TABLE = {"header": "id,detector,ra", "rows": ["1,0,20", "1,1,22", "2,0,20"]}
+
+
+@pytest.mark.parametrize(
+    "keys", [{"detectors": DETECTORS}, IMAGE_TABLE], ids=["camera", "row for each image"]
+)
+def test_exclusion_of_an_exposure_in_a_cone_may_mean_all_of_it(build_campaign, keys):
+    trial, job_filter = build_campaign(**keys, sky=CONE), JobFilter([("1", None)])
+    with pytest.raises(InputError, match=f"(?s){CHANGE}.*cone.*exposure 1"):
+        carry_jobs(trial, job_filter, build_campaign(**keys))
+    successor = build_campaign(**keys, keys="keep_exclusions = true")
+    assert carry_jobs(trial, job_filter, successor) == select_jobs(successor.plan, job_filter, None)
+    trial_count = sum(map(len, select_jobs(trial.plan, job_filter, None).values()))
+    successor = build_campaign(**keys, keys='keep_exclusions = "unchanged"')
+    assert sum(map(len, carry_jobs(trial, job_filter, successor).values())) == trial_count
+    assert carry_jobs(successor, job_filter, trial) == select_jobs(trial.plan, job_filter, None)
+
+
+def test_exclusions_of_single_detectors_add_up_to_an_exposure(build_campaign):
+    trial, successor = build_campaign(detectors=DETECTORS, sky=CONE), build_campaign(detectors=DETECTORS)
+    _, detectors = trial.plan.exposures.list_images(np.array([0]), len(DETECTORS))
+    first, *others = (JobFilter([("1", DETECTORS[detector])]) for detector in detectors)
+    assert carry_jobs(trial, first, successor) == select_jobs(successor.plan, first, None)
+    with pytest.raises(InputError, match=CHANGE):
+        carry_jobs(trial, first, successor, other_filters=others)

@@ -1,7 +1,7 @@
 """Carries operators' exclusions over to a new campaign (R17.3, R18.5)."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +21,8 @@ from skyledger.specs.reuse import RerunRule
 from skyledger.system.errors import InputError
 
 _CHANGE_MESSAGE = (
-    "keep_exclusions: these excluded jobs have a changed row, detector or patch_order, or a [[rerun]] rule; "
+    "keep_exclusions: these excluded jobs have a changed row, detector or patch_order, or a [[rerun]] rule, "
+    "or are further images of an exposure that was excluded as far as the earlier cone or table had it; "
     'set keep_exclusions = "unchanged" to run them, or true to keep them excluded'
 )
 _AMBIGUITY_MESSAGE = (
@@ -56,7 +57,9 @@ def carry_exclusions(
     nearest = [DistantPredecessor(records, earlier, ()) for records, earlier in reversed(predecessors)]
     for records, earlier, later_plans in (*nearest, *distant_predecessors):
         matcher = PlanMatcher(earlier, expander)
-        resolver = RenameResolver(matcher) if resolves_renames else None
+        resolver = (
+            RenameResolver(matcher, collect_excluded_jobs(records.actions)) if resolves_renames else None
+        )
         later_matchers = [PlanMatcher(expander, later) for later in later_plans]
         for record, action in list_operator_exclusions(records.actions):
             jobs_by_block: defaultdict[int, BitMap] = defaultdict(BitMap)
@@ -93,6 +96,14 @@ def carry_exclusions(
     ]:
         raise InputError("\n".join(problems))
     return carried
+
+
+def collect_excluded_jobs(records: Iterable[AuditRecord]) -> dict[int, BitMap]:
+    jobs: dict[int, BitMap] = {}
+    for _, action in list_operator_exclusions(records):
+        for job_set in action.jobs:
+            jobs.setdefault(job_set.block, BitMap()).update(BitMap.deserialize(job_set.jobs))
+    return jobs
 
 
 def _find_paired_jobs(matcher: PlanMatcher, block: int, jobs: BitMap) -> BitMap:

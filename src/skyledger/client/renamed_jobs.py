@@ -4,14 +4,15 @@ import re
 from collections import defaultdict
 from collections.abc import Mapping
 from functools import cached_property
-from itertools import compress
+from itertools import compress, product
 from typing import NamedTuple
 
 import numpy as np
+from pyroaring import BitMap, BitMap64
 
 from skyledger.client.lookup import JobRef, locate_patches
-from skyledger.plan.arrays import FloatArray, IntArray
-from skyledger.plan.matching import PlanMatcher
+from skyledger.plan.arrays import BoolArray, FloatArray, IntArray
+from skyledger.plan.matching import PlanMatcher, encode_image_keys, select_exposures
 from skyledger.plan.plan import Plan
 from skyledger.plan.ranks import find_job_numbers
 from skyledger.specs.stages import Dimension
@@ -19,6 +20,8 @@ from skyledger.specs.stages import Dimension
 # Exposures with different ids may be one observation if their pointings and times are this close.
 MAX_SEPARATION_RAD = np.radians(1 / 60)
 MAX_TIME_DIFFERENCE_DAYS = 1 / 24
+# With any pointings, if their times are this close. It allows for another time scale, or the mid-exposure.
+MAX_TIME_CORRECTION_DAYS = 1 / 1440
 
 _Image = tuple[int, int]  # The planner's exposure index and detector.
 
@@ -31,7 +34,9 @@ class Replacements(NamedTuple):
 
 
 class RenameResolver:
-    def __init__(self, matcher: PlanMatcher) -> None:
+    def __init__(self, matcher: PlanMatcher, excluded_jobs: Mapping[int, BitMap]) -> None:
+        """`excluded_jobs` has the earlier jobs of all exclusions, by block."""
+        self._excluded_jobs = excluded_jobs
         self._earlier, self._plan = matcher.expander.plan, matcher.other.plan
         self._matcher = matcher
         self._reverse_matcher = PlanMatcher(matcher.other, matcher.expander)
@@ -69,24 +74,24 @@ class RenameResolver:
             for exposure_id in self._earlier.exposures.ids[rows].tolist():
                 name = _normalize_name(exposure_id)
                 images = set(_list_images(self._earlier, self._earlier_indexes[name]))
-                if self._replace_images(name, images) != {}:
+                if self._replace_images(name, images, is_whole_exposure=True) != {}:
                     result.ambiguous_names.append(f"exposure {exposure_id}")
 
     def _replace_detector_jobs(
         self, stage: str, jobs_by_block: Mapping[int, IntArray], result: Replacements
     ) -> None:
-        has_same_detectors = self._earlier.camera.detector_names == self._plan.camera.detector_names
+        indexes, detectors = self._expand_images(jobs_by_block)
+        is_changed = self._select_changed_exposures(indexes, detectors)
         images_by_id: defaultdict[str, set[_Image]] = defaultdict(set)
-        for block, jobs in jobs_by_block.items():
-            images = self._matcher.expander.expand_image_block(block)
-            indexes, detectors = images.exposure_index[jobs], images.detector[jobs]
-            if has_same_detectors and self._matcher.find_paired_images(indexes, detectors).all():
-                continue
-            for image in zip(indexes.tolist(), detectors.tolist(), strict=True):
-                images_by_id[_normalize_name(self._earlier.exposures.ids[image[0]])].add(image)
+        for image in zip(indexes[is_changed].tolist(), detectors[is_changed].tolist(), strict=True):
+            images_by_id[_normalize_name(self._earlier.exposures.ids[image[0]])].add(image)
         changes: dict[_Image, bool] = {}
         for exposure_id, group in images_by_id.items():
-            if (found := self._replace_images(exposure_id, group)) is None:
+            all_images = np.array(_list_images(self._earlier, self._earlier_indexes[exposure_id]))
+            is_whole = self._excluded_images[stage].issuperset(
+                BitMap64(encode_image_keys(*all_images.T).tolist())
+            )
+            if (found := self._replace_images(exposure_id, group, is_whole_exposure=is_whole)) is None:
                 result.ambiguous_names.append(f"exposure {self._earlier.exposures.ids[min(group)[0]]}")
             else:
                 changes |= found
@@ -98,6 +103,29 @@ class RenameResolver:
             result.jobs.update(
                 zip(map(JobRef, stage_blocks, numbers.tolist()), changes.values(), strict=True)
             )
+
+    def _expand_images(self, jobs_by_block: Mapping[int, IntArray]) -> tuple[IntArray, IntArray]:
+        """Return the exposure indexes and detectors of earlier detector jobs."""
+        blocks = [
+            (self._matcher.expander.expand_image_block(block), jobs) for block, jobs in jobs_by_block.items()
+        ]
+        return (
+            np.concatenate([images.exposure_index[jobs] for images, jobs in blocks]),
+            np.concatenate([images.detector[jobs] for images, jobs in blocks]),
+        )
+
+    def _select_changed_exposures(self, indexes: IntArray, detectors: IntArray) -> BoolArray:
+        """Return which earlier images are of an exposure that has lost one of them, or has gained a job."""
+        earlier, plan = self._earlier, self._plan
+        if earlier.camera.detector_names != plan.camera.detector_names:
+            return np.ones(len(indexes), np.bool_)
+        ids = earlier.exposures.ids[indexes]
+        rows = np.flatnonzero(select_exposures(plan, np.unique(ids).astype(str).tolist()))
+        positions, new_detectors = plan.exposures.list_images(rows, plan.camera.detector_count)
+        is_added = ~self._reverse_matcher.find_paired_images(rows[positions], new_detectors)
+        gaining_ids = np.unique(plan.exposures.ids[rows[positions[is_added]]]).astype(str).tolist()
+        losing_ids = ids[~self._matcher.find_paired_images(indexes, detectors)]
+        return np.asarray(select_exposures(earlier, gaining_ids)[indexes] | np.isin(ids, losing_ids))
 
     def _replace_patches(self, stage: str, patches: IntArray, result: Replacements) -> None:
         """A larger patch replaces `patches` only if it contains no other earlier patch."""
@@ -115,11 +143,12 @@ class RenameResolver:
         merged_patches = patches[np.isin(patches >> earlier_shift, cells[is_mixed])]
         result.ambiguous_names.extend(f"patch {patch}" for patch in merged_patches.tolist())
 
-    def _replace_images(self, exposure_id: str, images: set[_Image]) -> dict[_Image, bool] | None:
+    def _replace_images(
+        self, exposure_id: str, images: set[_Image], *, is_whole_exposure: bool
+    ) -> dict[_Image, bool] | None:
         """Return the replacements of one exposure's `images` with whether each changed, or None."""
         earlier, plan = self._earlier, self._plan
         names = {image: _get_detector_name(earlier, image) for image in images}
-        is_whole_exposure = images == set(_list_images(earlier, self._earlier_indexes[exposure_id]))
         if exposure_id not in self._indexes and "/" in exposure_id:  # Plan format 2 has "EXPOSURE/DETECTOR".
             exposure_id, name = map(_normalize_name, exposure_id.rsplit("/", 1))
             names, is_whole_exposure = dict.fromkeys(images, name), False
@@ -130,21 +159,21 @@ class RenameResolver:
         added = {
             _get_detector_name(plan, candidates[row]): candidates[row] for row in np.flatnonzero(~is_paired)
         }
-        paired_names = {_get_detector_name(plan, image) for image in candidates} - added.keys()
+        # An image that the new cone omits is only removed.
+        all_images = product(self._indexes[exposure_id], range(plan.camera.detector_count))
+        paired_names = {_get_detector_name(plan, image) for image in all_images} - added.keys()
         names = {image: name for image, name in names.items() if name not in paired_names}
         changes = {
             added[name]: not self._is_unchanged(image, added[name])
             for image, name in names.items()
             if name in added
         }
-        is_complete = len(changes) == len(names)
-        # A table with a row for each image may gain other images of an exposure.
-        if is_whole_exposure and not (is_complete and earlier.exposures.detector_codes is not None):
+        if is_whole_exposure:  # The operator may have meant the exposure, and not only these images.
             return {
                 image: len(added) > 1 or not self._is_unchanged(min(images), image)
                 for image in added.values()
             } | changes
-        return changes if is_complete or not added else None
+        return changes if len(changes) == len(names) or not added else None
 
     def _replace_by_position(self, images: set[_Image]) -> dict[_Image, bool] | None:
         """An equal row that contains the earlier id proves that another column now gives the id."""
@@ -159,7 +188,19 @@ class RenameResolver:
                 if len(matches) != 1:
                     return None
                 changes[matches[0]] = False
-        return changes
+        return (
+            None if any(not nearby[index] and self._may_be_repointed(index) for index in nearby) else changes
+        )
+
+    def _may_be_repointed(self, earlier_index: int) -> bool:
+        """Return whether an exposure with a new id may be the earlier one with another pointing."""
+        mjd, indexes = self._plan.exposures.mjd, self._added_exposures[0]
+        earlier_mjd = self._earlier.exposures.mjd[earlier_index]
+        return bool(
+            (abs(mjd[indexes] - earlier_mjd) <= MAX_TIME_CORRECTION_DAYS).any()
+            or not (abs(mjd[self._unexplained_rows] - earlier_mjd) > MAX_TIME_DIFFERENCE_DAYS).all()
+            or (len(indexes) and earlier_index in self._rows_with_moved_text)
+        )
 
     def _list_nearby_images(self, earlier_index: int) -> list[_Image]:
         """Return the images of the exposures with a new id or pointing that may be the earlier exposure."""
@@ -181,6 +222,52 @@ class RenameResolver:
 
     def _is_unchanged(self, image: _Image, replacement: _Image) -> bool:
         return _describe_image(self._earlier, image) == _describe_image(self._plan, replacement)
+
+    @cached_property
+    def _excluded_images(self) -> dict[str, BitMap64]:
+        """By detector stage: `encode_image_keys` of all earlier exclusions."""
+        graph, images = self._earlier.graph, defaultdict[str, BitMap64](BitMap64)
+        for block, jobs in self._excluded_jobs.items():
+            if graph.get_dimension(block) is Dimension.DETECTOR:
+                keys = encode_image_keys(*self._expand_images({block: np.array(jobs.to_array(), np.int64)}))
+                images[graph.get_stage_name(block)].update(keys.tolist())
+        return images
+
+    @cached_property
+    def _removed_rows(self) -> list[int]:
+        return [
+            row
+            for key in self._earlier_indexes.keys() - self._indexes.keys()
+            for row in self._earlier_indexes[key]
+        ]
+
+    @cached_property
+    def _unexplained_rows(self) -> IntArray:
+        """If some exposures have evidently been renumbered: the added rows that are none of those."""
+        indexes = self._added_exposures[0]
+        removed = set(_list_pointings(self._earlier, np.array(self._removed_rows, np.int64)))
+        is_renumbered = np.array([item in removed for item in _list_pointings(self._plan, indexes)], np.bool_)
+        return indexes[~is_renumbered] if is_renumbered.any() else indexes[:0]
+
+    @cached_property
+    def _rows_with_moved_text(self) -> set[int]:
+        """The removed rows of excluded jobs with a text, such as a path, that only one added exposure has."""
+        earlier, rows_by_text, removed_rows = self._earlier, defaultdict(set), set(self._removed_rows)
+        for block, jobs in self._excluded_jobs.items():
+            keys = self._matcher.expander.expand_jobs(block).select_rows(np.array(jobs.to_array(), np.int64))
+            if keys.exposure_index is None:
+                continue
+            detectors = np.zeros(len(keys), np.int16) if keys.detector is None else keys.detector
+            for image in zip(keys.exposure_index.tolist(), detectors.tolist(), strict=True):
+                for value in earlier.rows.get_row(*image).values() if image[0] in removed_rows else ():
+                    if isinstance(value, str):
+                        rows_by_text[value].add(image[0])
+        ids_by_text = defaultdict(set)
+        for text, index in self._plan.rows.find_texts(rows_by_text.keys()):
+            ids_by_text[text].add(self._plan.exposures.ids[index])
+        added_ids = set(self._plan.exposures.ids[self._added_exposures[0]])
+        texts = (text for text, ids in ids_by_text.items() if len(ids) == 1 and ids <= added_ids)
+        return {row for text in texts for row in rows_by_text[text]}
 
     @cached_property
     def _earlier_indexes(self) -> dict[str, list[int]]:
@@ -214,7 +301,18 @@ def _index_exposures(plan: Plan) -> dict[str, list[int]]:
 
 
 def _list_images(plan: Plan, indexes: list[int]) -> list[_Image]:
-    return [(index, detector) for index in indexes for detector in range(plan.camera.detector_count)]
+    """Omit those outside the plan's cone, which have no job."""
+    positions, detectors = plan.exposures.list_images(np.array(indexes, np.int64), plan.camera.detector_count)
+    return [
+        (indexes[position], detector)
+        for position, detector in zip(positions, detectors.tolist(), strict=True)
+    ]
+
+
+def _list_pointings(plan: Plan, indexes: IntArray) -> list[tuple[int, ...]]:
+    exposures = plan.exposures
+    columns = (exposures.ra, exposures.dec, exposures.rotation, exposures.mjd.view(np.int64))  # NaN is equal.
+    return list(zip(*(column[indexes].tolist() for column in columns), strict=True))
 
 
 def _get_detector_name(plan: Plan, image: _Image) -> str:

@@ -2,18 +2,16 @@
 
 import asyncio
 import itertools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from skyledger.client.ancestors import read_ancestor, read_rejections
-from skyledger.client.carried_exclusions import carry_exclusions
+from skyledger.client.carried_exclusions import carry_exclusions, collect_excluded_jobs
 from skyledger.client.operator import OperatorClient
 from skyledger.client.succession import Ancestor
 from skyledger.config.campaign import CampaignConfig
-from skyledger.ledger.exclusions import list_operator_exclusions
-from skyledger.protocol.control import AuditRecord, Submitted
+from skyledger.protocol.control import Submitted
 from skyledger.specs.reuse import RerunRule, ReuseSpec
 
 FIRST_DIGEST_VERSION_WITH_REJECTIONS = 3  # 1ef9322 applied no other campaign's `[[rerun]]` rules.
@@ -45,23 +43,17 @@ def _has_other_exclusions(
 ) -> bool:
     """Only another value that explains the carried exclusions counts, because the matching has changed."""
     actions = campaign.records.actions
-    carried_jobs = _collect_jobs(itertools.takewhile(lambda record: record.action != Submitted(), actions))
+    carried_jobs = collect_excluded_jobs(
+        itertools.takewhile(lambda record: record.action != Submitted(), actions)
+    )
     matching_values: list[bool | str] = [] if carried_jobs else [False]
     for value in (True, "unchanged"):
         variant = replace(config, keep_exclusions=value)
         records = carry_exclusions(predecessors, campaign.expander, variant, resolves_renames=False)
-        if _collect_jobs(records) == carried_jobs:
+        if collect_excluded_jobs(records) == carried_jobs:
             matching_values.append(value)
     expected_value = True if config.keep_exclusions is None else config.keep_exclusions
     return bool(matching_values) and expected_value not in matching_values
-
-
-def _collect_jobs(records: Iterable[AuditRecord]) -> dict[int, BitMap]:
-    jobs: dict[int, BitMap] = {}
-    for _, action in list_operator_exclusions(records):
-        for job_set in action.jobs:
-            jobs.setdefault(job_set.block, BitMap()).update(BitMap.deserialize(job_set.jobs))
-    return jobs
 
 
 def _has_other_rules(reuse: ReuseSpec, rejections: Mapping[str, Sequence[RerunRule]]) -> bool:

@@ -114,7 +114,10 @@ class PlanMatcher:
 
     def find_paired_images(self, exposure_index: IntArray, detector: IntArray) -> BoolArray:
         """Return which images have a job with the same key in the other plan."""
-        return encode_image_keys(*self._map_images(exposure_index, detector)) >= 0
+        mapped = self._map_images(exposure_index, detector)
+        is_paired = encode_image_keys(*mapped) >= 0
+        is_paired[is_paired] = self.other.plan.exposures.has_jobs(*(item[is_paired] for item in mapped))
+        return is_paired
 
     def map_inputs(self, keys: JobKeys) -> IntArray:
         """Return `encode_keys` in the other plan, or `NOT_FOUND` unless a reader sees the key as equal."""

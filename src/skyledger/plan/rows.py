@@ -1,7 +1,7 @@
 """The rows of the exposure table that jobs can read, compressed in chunks that are decoded on demand."""
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any
@@ -62,6 +62,14 @@ class ExposureRows:
             for name, values in self._decode_chunk(chunk).items():
                 columns[name] += values
         return compress_rows(columns, indexes.reshape(rows.shape) * _CHUNK_ROWS + rows % _CHUNK_ROWS)
+
+    def find_texts(self, texts: Set[str]) -> Iterator[tuple[str, int]]:
+        """Yield each cell that is one of `texts`, with its exposure index. It decodes the whole table."""
+        for chunk in range(len(self.chunk_offsets) - 1) if texts else ():
+            for column in self._decode_chunk(chunk).values():
+                for row, value in enumerate(column, chunk * _CHUNK_ROWS):
+                    if isinstance(value, str) and value in texts:
+                        yield value, row // self.rows_per_exposure
 
     def _locate_rows(self, exposure_index: IntArray, detector: IntArray) -> IntArray:
         return exposure_index.astype(np.int64) * self.rows_per_exposure + detector % self.rows_per_exposure
