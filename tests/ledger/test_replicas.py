@@ -2,12 +2,16 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from skyledger.ledger.replicas import find_underreplicated_blocks
+from skyledger.ledger.replicas import (
+    count_dependent_blocks,
+    find_confirmed_blocks,
+    find_underreplicated_blocks,
+)
 from skyledger.ledger.view import build_status
 from skyledger.protocol.ledger import SiteModes
 from skyledger.protocol.problems import ProblemKind
 from skyledger.protocol.records import Release
-from skyledger.protocol.sites import AgedReport, Capacity, SiteReport
+from skyledger.protocol.sites import DOCUMENTS_BLOCK, AgedReport, Capacity, SiteReport
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, LYRA, NORTHMOOR, WESTHAVEN, LedgerHarness, build_seal
 
 
@@ -30,6 +34,42 @@ def test_replica_counts_unless_its_site_is_excluded_or_reports_it_missing(ledger
     assert find_underreplicated_blocks(campaign, [LYRA], {}) == BitMap([I0, BORDER])
     assert find_underreplicated_blocks(campaign, [], reports) == BitMap([I0])
     assert find_underreplicated_blocks(campaign, [NORTHMOOR], reports, replica_count=1) == BitMap([I0])
+
+
+def build_checked_report(ledger, site, *unconfirmed_blocks):
+    data = BitMap(unconfirmed_blocks).serialize()
+    return SiteReport(site, (1, 1), ledger.sequence, unconfirmed_blocks={CAMPAIGN: data})
+
+
+def test_site_confirms_only_what_it_knows_to_hold_and_has_checked(ledger):
+    campaign, report = ledger.latest_campaign, build_checked_report(ledger, LYRA, I0)
+    assert find_confirmed_blocks(campaign, report) == BitMap([BORDER, DOCUMENTS_BLOCK])
+    assert find_confirmed_blocks(campaign, replace(report, unconfirmed_blocks={})) == BitMap()
+    earlier_report = replace(report, ledger_sequence=ledger.sequence - 1)
+    assert find_confirmed_blocks(campaign, earlier_report) == BitMap([DOCUMENTS_BLOCK])
+    assert find_confirmed_blocks(campaign, replace(report, site=WESTHAVEN)) == BitMap([DOCUMENTS_BLOCK])
+
+
+def test_blocks_and_documents_depend_on_a_site_until_others_confirm_them(ledger):
+    lyra, westhaven = (build_checked_report(ledger, site) for site in (LYRA, WESTHAVEN))
+    assert count_dependent_blocks(ledger, NORTHMOOR, [lyra, westhaven], 1) == 0
+    assert count_dependent_blocks(ledger, NORTHMOOR, [lyra, westhaven], 2) == 2
+    assert count_dependent_blocks(ledger, NORTHMOOR, [westhaven], 1) == 2
+    assert count_dependent_blocks(ledger, NORTHMOOR, [], 1) == 3
+    without_documents = build_checked_report(ledger, LYRA, DOCUMENTS_BLOCK)
+    assert count_dependent_blocks(ledger, NORTHMOOR, [without_documents], 1) == 1
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_count"), [({}, 0), ({"repair_block_count": 1}, 1), ({"is_rejoining": True}, 2)]
+)
+def test_status_counts_no_copy_whose_check_is_reported_as_pending(ledger, fields, expected_count):
+    reports = {site: build_report(site) for site in (WESTHAVEN, NORTHMOOR)}
+    report = SiteReport(LYRA, (1, 1)) if "is_rejoining" in fields else build_checked_report(ledger, LYRA, I0)
+    reports[LYRA] = AgedReport(replace(report, **fields), 0.0)
+    status = build_status(ledger, ledger.latest_campaign, reports, WESTHAVEN, 0.0)
+    assert status.underreplicated_block_count == expected_count
+    assert ("lyra was restored, and has not checked" in str(status.problems)) == ("is_rejoining" in fields)
 
 
 def test_owner_that_is_not_a_holder_has_no_replica(ledger):

@@ -1,5 +1,6 @@
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from skyledger.ledger import view
 from skyledger.ledger.outages import estimate_fence_cost
@@ -125,11 +126,12 @@ def test_failed_jobs_of_a_silent_site_are_no_problem_after_a_cancellation():
 
 def list_drain_blockers(ledger, **fields):
     """Lyra and Westhaven have confirmed their copies during Northmoor's first drain."""
-    fields = {"routes": dict.fromkeys(SITES, "direct"), "drain_return_counts": {NORTHMOOR: 0}} | fields
-    reports = {
-        site: AgedReport(SiteReport(site, (1, 1), drain_dependencies={NORTHMOOR: 0}, **fields), 0.0)
-        for site in SITES
+    defaults = {
+        "routes": dict.fromkeys(SITES, "direct"),
+        "drain_return_counts": {NORTHMOOR: 0},
+        "unconfirmed_blocks": {CAMPAIGN: BitMap().serialize()},
     }
+    reports = {site: AgedReport(SiteReport(site, (1, 1), **defaults | fields), 0.0) for site in SITES}
     return (
         view.build_status(ledger.machine.ledger, ledger.campaign, reports, LYRA, 0.0)
         .sites[NORTHMOOR]

@@ -6,14 +6,14 @@ from unittest import mock
 import pytest
 
 from skyledger.config.campaign import Policy
-from skyledger.protocol.control import FenceSite, ResumeSite
+from skyledger.protocol.control import FenceSite, RebuildSite, ResumeSite
 from skyledger.protocol.ledger import Checkpoint
 from skyledger.registry.leader.ledger_link import LedgerLink
 from tests.simulation.cluster import CAMPAIGN
 from tests.simulation.loop import SimulatedProcess
 from tests.simulation.scripting import simulate_cluster, start_campaign
 from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN
-from tests.simulation.site_changes import open_changer, rebuild_site, start_incarnation, wait_until_in_service
+from tests.simulation.site_changes import open_changer, start_incarnation, wait_until_in_service
 
 
 @pytest.mark.slow
@@ -76,6 +76,9 @@ async def test_checkpoint_that_follows_a_rebuild_gets_other_receipts(cluster):
 async def test_site_that_is_rebuilt_before_a_takeover_runs_its_blocks_again(cluster):
     await start_campaign(cluster)
     cluster.destroy_site(NORTHMOOR)
-    await rebuild_site(cluster, NORTHMOOR)
+    await cluster.wait_until(lambda: NORTHMOOR in cluster.monitor.control.modes.all_fenced, "it is fenced")
+    # A takeover would precede the end of the command's checks.
+    await open_changer(cluster, NORTHMOOR)._commit_change(RebuildSite(NORTHMOOR, 1))
+    start_incarnation(cluster, NORTHMOOR, 1)
     assert any(item.owner == NORTHMOOR and item.epoch == 2 for item in cluster.campaign.records.values())
     await cluster.finish_campaign()

@@ -58,7 +58,8 @@ def rebuild_site(
     """Give up the data of SITE, which is stopped, and let it start again on empty directories."""
 
     def commit_rebuild(client: OperatorClient) -> Awaitable[SiteChangeResult]:
-        return SiteChanger(client, target, reason, is_dry_run=not commits).rebuild_site(lost_block_count)
+        changer = SiteChanger(client, target, reason, is_dry_run=not commits)
+        return changer.rebuild_site(lost_block_count, print_diagnostic)
 
     _start_incarnation(target, cluster_path, site, commit_rebuild, commits=commits, as_json=as_json)
 

@@ -3,28 +3,31 @@
 import asyncio
 import contextlib
 import itertools
+import sys
 import uuid
 from collections.abc import Callable
 from typing import NamedTuple
 
 from skyledger.client.operator import LEADER_TIMEOUT_S, NODE_TIMEOUT_S, OperatorClient, get_operator_name
-from skyledger.client.polling import LedgerFollower
-from skyledger.config.cluster import Role, interleave_nodes
+from skyledger.client.site_checks import CopyChecker, SiteProbe
+from skyledger.config.cluster import interleave_nodes
 from skyledger.config.redaction import redact_job_text
-from skyledger.ledger.membership import find_rebuild_refusal
+from skyledger.ledger.membership import describe_lost_blocks
+from skyledger.ledger.outages import describe_dependent_blocks
 from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import ErrorCode, Method, ReplyT, RequestT, RpcError
 from skyledger.protocol.control import AddSite, DrainSite, RebuildSite, RetireSite, SiteChange
-from skyledger.protocol.deployment import DESCRIBE_NODE, GET_FORMATION_REPORT, FormationState
+from skyledger.protocol.deployment import DESCRIBE_NODE
 from skyledger.protocol.ledger import (
     CHECK_SITE_CHANGE,
     COMMIT_SITE_CHANGE,
     READ_SITE_MODES,
     ChangeSite,
     SiteModes,
+    SiteRecord,
 )
-from skyledger.protocol.monitoring import GET_SITE_REPORTS
 from skyledger.protocol.operator import SiteStatus
+from skyledger.protocol.records import REQUIRED_SITE_COUNT
 from skyledger.system.concurrency import gather_results
 from skyledger.system.errors import InputError, SkyledgerError
 
@@ -72,6 +75,7 @@ class SiteChanger:
         self._site = site
         self._reason = reason
         self._is_dry_run = is_dry_run
+        self._probe = SiteProbe(client, site)
         voting_sites = sorted(self._cluster.voting_sites, key=site.__eq__)
         members = self._cluster.ledger_members
         self._ledger = LeaderClient(client.network, interleave_nodes(members[each] for each in voting_sites))
@@ -81,42 +85,42 @@ class SiteChanger:
 
     async def add_site(self) -> SiteChangeResult:
         record = (await self.read_modes()).get_record(self._site)
-        if record.incarnation and not record.is_retired:
+        if await self._is_new_or_working(record):
             return SiteChangeResult(record.incarnation, is_changed=False)
-        await self._check_cluster_files()
-        await self._check_stopped(record.incarnation)
         incarnation = max(record.incarnation + 1, self._cluster.all_sites[self._site].incarnation)
-        return await self._commit_change(AddSite(self._site, incarnation))
+        await self._check_change(change := AddSite(self._site, incarnation))
+        await self._check_cluster_files()
+        if not record.is_retired and await self._probe.is_founding_member():
+            raise InputError(
+                f"site {self._site} is a member already, because it has no `incarnation` in the running "
+                "nodes' cluster file. If it has lost its data or never had any, run `skyledger site rebuild`"
+            )
+        await self._probe.check_stopped(record.incarnation)
+        return await self._commit_change(change)
 
-    async def rebuild_site(self, lost_block_count: int = 0) -> SiteChangeResult:
+    async def rebuild_site(
+        self, lost_block_count: int = 0, report_progress: ProgressCallback | None = None
+    ) -> SiteChangeResult:
         record = (await self.read_modes()).get_record(self._site)
         # The file is ahead after a restore of the ledger. Machines and site storage may have used its number.
         latest = max(record.incarnation, self._cluster.all_sites[self._site].incarnation)
-        if latest == record.incarnation > 0 and (
-            record.awaits_formation or (not record.is_retired and await self._list_running_nodes(latest))
-        ):
+        if latest == record.incarnation and await self._is_new_or_working(record):
             return SiteChangeResult(latest, is_changed=False)
-        await self._check_stopped(record.incarnation)
-        await self._check_reported_copies(change := RebuildSite(self._site, latest + 1, lost_block_count))
-        return await self._commit_change(change)
+        await self._probe.check_stopped(record.incarnation)
+        await self._check_change(RebuildSite(self._site, latest + 1, sys.maxsize))  # Refuses before the wait.
+        if self._site in self._cluster.sites:
+            checker = CopyChecker(self._client, self._site, 1, counts_drained_sites=True)
+            block_count = await checker.count_dependent_blocks(lost_block_count, report_progress)
+            if block_count > lost_block_count:
+                raise InputError(describe_lost_blocks(self._site, block_count))
+            await self._probe.check_stopped(record.incarnation)  # The checks may have taken hours.
+        return await self._commit_change(RebuildSite(self._site, latest + 1, lost_block_count))
 
-    async def _check_reported_copies(self, change: RebuildSite) -> None:
-        """Refuse if the other holders report that they lack blocks, which the site's disks may still have."""
-        client, errors = self._client, []
-        for site in self._cluster.list_sites(client.site):
-            if site == self._site:
-                continue
-            try:
-                reports = await client.call_leader(GET_SITE_REPORTS, None, site=site)
-                if any(aged.report.missing_blocks for name, aged in reports.items() if name != self._site):
-                    await (follower := LedgerFollower(client)).update_ledger(site)
-                    if refusal := find_rebuild_refusal(follower.ledger, change, reports):
-                        raise InputError(refusal)
-                return
-            except RpcError as error:
-                errors.append(str(error))
-        if errors:
-            raise SkyledgerError(f"no other site reports its copies ({errors[0]}); repeat the command")
+    async def _is_new_or_working(self, record: SiteRecord) -> bool:
+        """Only then may a command be a repetition, whose next steps are safe without any check."""
+        if not record.incarnation or record.is_retired:
+            return False
+        return record.awaits_formation or await self._probe.has_working_registry(record.incarnation)
 
     async def retire_site(self, report_progress: ProgressCallback | None = None) -> SiteChangeResult:
         """With `report_progress`, first drain the site unless it is fenced, and wait until it is ready."""
@@ -126,7 +130,7 @@ class SiteChanger:
             return SiteChangeResult(record.incarnation, is_changed=False)
         change = RetireSite(self._site, record.incarnation)
         if self._site in self._cluster.voting_sites:
-            await self._call_ledger(CHECK_SITE_CHANGE, self._build_command(change))  # Refuses before a drain.
+            await self._check_change(change)  # Refuses before a drain.
         if report_progress and self._site not in modes.fenced and (await client.get_status()).campaign:
             if client.site != self._site:
                 raise InputError(
@@ -137,7 +141,8 @@ class SiteChanger:
                 await client.commit_action(None, DrainSite(self._site), self._reason)
             await wait_until_drained(client, report_progress)
         reported_blocker = None
-        while blocker := await self._find_retirement_blocker(change):
+        checker = CopyChecker(client, self._site, REQUIRED_SITE_COUNT, counts_drained_sites=False)
+        while blocker := await self._find_retirement_blocker(change, checker, report_progress):
             if report_progress is None:
                 raise InputError(blocker)
             if self._site not in (*(modes := await self.read_modes()).fenced, *modes.drained):
@@ -147,24 +152,26 @@ class SiteChanger:
             await asyncio.sleep(POLL_INTERVAL_S)
         return await self._commit_change(change)
 
-    async def _find_retirement_blocker(self, change: RetireSite) -> str | None:
-        """The ledger knows who has stored a block, and only `status` who has since lost a copy."""
+    async def _find_retirement_blocker(
+        self, change: RetireSite, checker: CopyChecker, report_progress: ProgressCallback | None
+    ) -> str | None:
         try:
-            await self._call_ledger(CHECK_SITE_CHANGE, self._build_command(change))
+            await self._check_change(change)
         except InputError as error:
             return str(error)
         status = await self._client.get_status()
         if (site := status.sites[self._site]).drain_blockers and not site.fenced:
             return "; ".join(site.drain_blockers)
-        if status.underreplicated_block_count:
-            return f"{status.underreplicated_block_count:,} accepted block(s) are short of copies"
-        return None
+        block_count = await checker.count_dependent_blocks(0, report_progress)
+        return describe_dependent_blocks(block_count) if block_count else None
+
+    async def _check_change(self, change: SiteChange) -> None:
+        await self._call_ledger(CHECK_SITE_CHANGE, self._build_command(change))
 
     async def _commit_change(self, change: SiteChange) -> SiteChangeResult:
-        command = self._build_command(change)
-        await self._call_ledger(CHECK_SITE_CHANGE, command)
+        await self._check_change(change)
         if not self._is_dry_run:
-            await self._call_ledger(COMMIT_SITE_CHANGE, command)
+            await self._call_ledger(COMMIT_SITE_CHANGE, self._build_command(change))
         return SiteChangeResult(change.incarnation, is_changed=True)
 
     def _build_command(self, change: SiteChange) -> ChangeSite:
@@ -177,25 +184,6 @@ class SiteChanger:
             if error.code == ErrorCode.INVALID:
                 raise InputError(str(error)) from error
             raise SkyledgerError(f"no leader of the ledger answers ({error}); repeat the command") from error
-
-    async def _check_stopped(self, incarnation: int) -> None:
-        if nodes := await self._list_running_nodes(incarnation):
-            raise InputError(
-                f"{self._site} still runs as incarnation {incarnation} on {', '.join(nodes)}; "
-                f"stop its nodes first"
-            )
-
-    async def _list_running_nodes(self, incarnation: int) -> list[str]:
-        async def is_running(node: str) -> bool:
-            with contextlib.suppress(RpcError):
-                report = await self._client.network.call(
-                    node, GET_FORMATION_REPORT, None, timeout_s=NODE_TIMEOUT_S
-                )
-                return (report.state, report.stamp.site_incarnation) == (FormationState.STARTED, incarnation)
-            return False
-
-        nodes = self._cluster.list_nodes(self._site, Role.REGISTRY)
-        return list(itertools.compress(nodes, await gather_results(map(is_running, nodes))))
 
     async def _check_cluster_files(self) -> None:
         """A process reads the sites and their CAs only at its start."""

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.ledger.campaign import Campaign
-from skyledger.ledger.replicas import Reports, find_unavailable_blocks, find_underreplicated_blocks
+from skyledger.ledger.replicas import find_underreplicated_blocks
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.control import AddSite, AuditRecord, RebuildSite, RetireSite, SiteChange
 from skyledger.protocol.ledger import CheckpointBlock, FormSite, Proposal, SiteModes, SiteRecord
@@ -55,7 +55,7 @@ def find_refusal(ledger: Ledger, change: SiteChange) -> str | None:
         case RebuildSite() if record.is_retired:
             return f"site {site} is retired; `skyledger site add {site}` returns it"
         case RebuildSite():
-            return find_rebuild_refusal(ledger, change, {})
+            return _find_rebuild_refusal(ledger, change)
     return None
 
 
@@ -99,25 +99,27 @@ def record_formation(ledger: Ledger, site: str, token: str) -> str | None:
     return None
 
 
-def find_rebuild_refusal(ledger: Ledger, change: RebuildSite, reports: Reports) -> str | None:
-    """The ledger knows who has stored a block, and only `reports` who has since lost a copy."""
+def _find_rebuild_refusal(ledger: Ledger, change: RebuildSite) -> str | None:
+    """The ledger knows only who has stored a block, so `site rebuild` also asks those sites."""
     site, fenced_sites = change.site, ledger.site_modes.all_fenced
     if site not in fenced_sites and _count_open_blocks(ledger, site):
         return _describe_missing_fence(site)
     lost_count = sum(
         len(
             each.held_blocks.get(site, BitMap())
-            & find_unavailable_blocks(each, {site, *fenced_sites}, reports)
+            & find_underreplicated_blocks(each, {site, *fenced_sites}, {}, replica_count=1)
         )
         for each in ledger.campaigns.values()
     )
-    if lost_count > change.lost_block_count:
-        return (
-            f"{lost_count:,} accepted block(s) are held by {site} and by no other site without a fence. "
-            f"Return their other holders to service, restore {site} from a backup, or confirm that they may "
-            f"be lost with --confirm-lost-blocks {lost_count}"
-        )
-    return None
+    return describe_lost_blocks(site, lost_count) if lost_count > change.lost_block_count else None
+
+
+def describe_lost_blocks(site: str, block_count: int) -> str:
+    return (
+        f"{block_count:,} accepted block(s) or documents of {site} are confirmed by no other site without a "
+        f"fence. Return their other holders to service, restore {site} from a backup, or confirm that they "
+        f"may be lost with --confirm-lost-blocks {block_count}"
+    )
 
 
 def _find_retirement_refusal(ledger: Ledger, site: str) -> str | None:

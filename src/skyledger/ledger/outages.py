@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.mobility import split_unaccepted_blocks
-from skyledger.ledger.replicas import Reports, find_underreplicated_blocks
+from skyledger.ledger.replicas import Reports, count_dependent_blocks
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.operator import FenceCost, SiteStatus
 from skyledger.protocol.problems import Problem, ProblemKind
@@ -57,23 +57,7 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
         prefix = f"campaign {campaign.name}: " if len(campaigns) > 1 else ""
         report = reports[site].report.select_campaign(campaign.name)
         yield from (prefix + text for text in _describe_unfinished_work(campaign, report, sites))
-    # An unavailable site cannot confirm its copies. Once `site` is switched off, that no longer matters.
-    excluded_sites = {site} if sites[site].stale else sites.keys() - list_available_sites(sites)
-    if block_count := sum(
-        len(
-            find_underreplicated_blocks(each, excluded_sites, reports, REQUIRED_SITE_COUNT)
-            & each.held_blocks[site]
-        )
-        for each in ledger.campaigns.values()
-    ):
-        yield f"{block_count:,} accepted block(s) are not yet at two other sites"
-    else:
-        for other in list_available_sites(sites):
-            other_report = reports[other].report
-            if other_report.drain_return_counts.get(site) != ledger.count_returns(site):
-                yield f"{other} has not yet reported its copies"
-            elif count := other_report.drain_dependencies[site]:
-                yield f"{other} has yet to check or repair its copies of {count:,} block(s) or documents"
+    yield from _describe_unconfirmed_copies(ledger, site, reports, sites)
     if not sites[site].stale and sites[site].is_voter:
         voters = {name: each for name, each in sites.items() if each.is_voter}
         if len(voters) == 1:
@@ -85,6 +69,21 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
                 yield f"{source} has no direct link to {target}, and the ledger needs two connected sites"
         for other in sorted(voters.keys() - {site, *list_available_sites(sites)}):
             yield f"{other} is out of service, and the ledger needs two sites"
+
+
+def _describe_unconfirmed_copies(ledger: Ledger, site: str, reports: Reports, sites: Sites) -> Iterator[str]:
+    other_reports, return_count = [], ledger.count_returns(site)
+    for other in list_available_sites(sites):
+        if reports[other].report.drain_return_counts.get(site) == return_count:
+            other_reports.append(reports[other].report)
+        else:
+            yield f"{other} has not yet reported its copies"
+    if block_count := count_dependent_blocks(ledger, site, other_reports, REQUIRED_SITE_COUNT):
+        yield describe_dependent_blocks(block_count)
+
+
+def describe_dependent_blocks(block_count: int) -> str:
+    return f"two other sites have yet to copy or check {block_count:,} accepted block(s) or documents"
 
 
 def _describe_unfinished_work(campaign: Campaign, report: SiteReport, sites: Sites) -> Iterator[str]:

@@ -1,18 +1,19 @@
 """Which accepted blocks have fewer replicas than R6 requires. A replica is one site's copies of a block.
 
-The ledger lists the sites that have stored a block, and a site's report those that it now fails to hold.
-Reports are hints: a wrong one costs or delays an extra replica, and never removes one.
+The ledger lists the sites that have stored a block. Only `find_confirmed_blocks` says that one still has it.
+Repair instead copies the blocks whose checks have failed, or every restart would start transfers.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.state import Ledger
 from skyledger.protocol.operator import SiteStatus, Status
 from skyledger.protocol.problems import Problem, ProblemKind
-from skyledger.protocol.sites import AgedReport
+from skyledger.protocol.sites import DOCUMENTS_BLOCK, AgedReport, SiteReport
 
 Reports = Mapping[str, AgedReport]
 
@@ -22,20 +23,74 @@ class _Outage(NamedTuple):
     remedy: str
 
 
+def find_confirmed_blocks(campaign: Campaign, report: SiteReport) -> BitMap:
+    """Return the accepted blocks, and DOCUMENTS_BLOCK, whose copies `report.site` has checked."""
+    if (data := report.unconfirmed_blocks.get(campaign.name)) is None:
+        return BitMap()
+    # The site cannot have checked what it did not know that it holds.
+    unknown_blocks = BitMap(record.block for record in campaign.list_changed_records(report.ledger_sequence))
+    blocks = campaign.held_blocks.get(report.site, BitMap()) | BitMap([DOCUMENTS_BLOCK])
+    return blocks - unknown_blocks - BitMap.deserialize(data)
+
+
+def count_dependent_blocks(
+    ledger: Ledger, site: str, other_reports: Collection[SiteReport], replica_count: int
+) -> int:
+    """Count the blocks of `site` that fewer than `replica_count` of the fresh `other_reports` confirm.
+
+    Each campaign's documents count as one block, which may be at fewer sites if there are no more.
+    """
+    block_count, document_site_count = 0, max(1, min(replica_count, len(other_reports)))
+    for campaign in ledger.campaigns.values():
+        replicas = [find_confirmed_blocks(campaign, report) for report in other_reports]
+        held_blocks = campaign.held_blocks.get(site, BitMap())
+        block_count += len(held_blocks - _select_replicated_blocks(replicas, replica_count))
+        block_count += sum(DOCUMENTS_BLOCK in blocks for blocks in replicas) < document_site_count
+    return block_count
+
+
+def find_short_blocks(campaign: Campaign, reports: Reports, sites: Mapping[str, SiteStatus]) -> BitMap:
+    """Return the accepted blocks that `status` shows as short of copies."""
+    uncounted_sites = _list_uncounted_sites(campaign, sites)
+    replicas = (
+        _find_displayed_blocks(campaign, reports, site)
+        for site in campaign.held_blocks
+        if site not in uncounted_sites
+    )
+    return campaign.accepted_blocks - _select_replicated_blocks(replicas, campaign.spec.required_site_count)
+
+
+def _find_displayed_blocks(campaign: Campaign, reports: Reports, site: str) -> BitMap:
+    """New blocks and elections start checks all the time, so wait until the site reports one as pending."""
+    if site in reports and ((report := reports[site].report).repair_block_count or report.is_rejoining):
+        return find_confirmed_blocks(campaign, report)
+    return campaign.held_blocks[site] - _get_missing_blocks(campaign, reports, site)
+
+
 def find_underreplicated_blocks(
     campaign: Campaign, excluded_sites: Collection[str], reports: Reports, replica_count: int | None = None
 ) -> BitMap:
-    """Return the accepted blocks with fewer than `replica_count` replicas outside `excluded_sites`.
+    """Return the accepted blocks that are known to lack `replica_count` replicas outside `excluded_sites`.
 
-    The default is the campaign's `required_site_count`.
+    The default is the campaign's `required_site_count`. Other blocks may lack them too.
     """
-    levels = [BitMap() for _ in range(replica_count or campaign.spec.required_site_count)]  # Over 0, 1, ...
-    for site, held_blocks in campaign.held_blocks.items():
-        if site not in excluded_sites:
-            blocks = held_blocks - _get_missing_blocks(campaign, reports, site)
-            for index, level in enumerate(levels):
-                levels[index], blocks = level | blocks, level & blocks
-    return campaign.accepted_blocks - levels[-1]
+    replicas = (
+        held_blocks - _get_missing_blocks(campaign, reports, site)
+        for site, held_blocks in campaign.held_blocks.items()
+        if site not in excluded_sites
+    )
+    replica_count = replica_count or campaign.spec.required_site_count
+    return campaign.accepted_blocks - _select_replicated_blocks(replicas, replica_count)
+
+
+def _select_replicated_blocks(replicas: Iterable[BitMap], replica_count: int) -> BitMap:
+    """Return the blocks that are in at least `replica_count` of `replicas`."""
+    levels = [BitMap() for _ in range(replica_count)]  # Over 0, 1, ...
+    for blocks in replicas:
+        carried_blocks = blocks
+        for index, level in enumerate(levels):
+            levels[index], carried_blocks = level | carried_blocks, level & carried_blocks
+    return levels[-1]
 
 
 def _get_missing_blocks(campaign: Campaign, reports: Reports, site: str) -> BitMap:
@@ -78,7 +133,7 @@ def format_campaign(campaign: Campaign) -> str:
     return f"{'release' if campaign.header.release else 'campaign'} {campaign.name}"
 
 
-def list_uncounted_sites(campaign: Campaign, sites: Mapping[str, SiteStatus]) -> list[str]:
+def _list_uncounted_sites(campaign: Campaign, sites: Mapping[str, SiteStatus]) -> list[str]:
     # Before a fence, silence matters only for a release: publication itself checks the copies (R10).
     is_published = campaign.header.release is not None
     return [name for name, site in sites.items() if site.fenced or (site.stale and is_published)]
@@ -88,7 +143,9 @@ def describe_shortage(
     campaign: Campaign, reports: Reports, sites: Mapping[str, SiteStatus]
 ) -> Iterator[Problem]:
     sites = {name: site for name, site in sites.items() if site.membership == "member"}
-    excluded = list_uncounted_sites(campaign, sites)
+    excluded = _list_uncounted_sites(campaign, sites)
+    # Any other site describes its pending checks itself.
+    excluded += [name for name in sites if reports[name].report.is_rejoining and name not in excluded]
     if not (blocks := find_underreplicated_blocks(campaign, excluded, reports)):
         return
     outages = [
@@ -141,6 +198,8 @@ def _describe_outage(name: str, site: SiteStatus, aged: AgedReport) -> _Outage:
         return _Outage(f"{name} is fenced", f"return {name} to service")
     if site.stale:
         return _Outage(f"{name} is silent", f"reconnect {name} or run `skyledger site fence {name}`")
+    if aged.report.is_rejoining:
+        return _Outage(f"{name} was restored, and has not checked its copies", f"let {name} rejoin")
     if _has_too_few_stores(aged):
         cause = f"{name} has {site.store_count} writable store(s)"
         return _Outage(cause, f"start, replace or free space on the stores of {name}")

@@ -94,12 +94,7 @@ def build_status(
         },
         stages=stages,
         underreplicated_block_count=sum(
-            len(
-                replicas.find_underreplicated_blocks(
-                    each, replicas.list_uncounted_sites(each, sites), reports
-                )
-            )
-            for each in ledger.campaigns.values()
+            len(replicas.find_short_blocks(each, reports, sites)) for each in ledger.campaigns.values()
         ),
         ledger_write_count=header.write_count,
         refused_checkpoint_count=header.refused_checkpoint_count,

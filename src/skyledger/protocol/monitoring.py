@@ -11,5 +11,5 @@ GET_LEDGER_DELTA = Method(
     "monitor.ledger", int, LedgerDelta, _OPERATOR, _OPERATOR, allows_readers=True, has_large_reply=True
 )
 GET_SITE_REPORTS = Method(
-    "monitor.reports", type(None), dict[str, AgedReport], _OPERATOR, allows_readers=True
+    "monitor.reports", type(None), dict[str, AgedReport], _OPERATOR, _OPERATOR, allows_readers=True
 )

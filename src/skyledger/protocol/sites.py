@@ -1,4 +1,4 @@
-"""Between the registry leaders of different sites."""
+"""What the registry leaders of different sites tell each other, and any site's operator."""
 
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -16,6 +16,8 @@ from skyledger.protocol.software import SoftwareUse
 from skyledger.protocol.storage import Availability
 
 OFFER_HOLD_S = 3.0
+# In a bitmap of blocks, this stands for the campaign's documents, which every site holds.
+DOCUMENTS_BLOCK = (1 << 32) - 1
 
 
 class JobBytes(NamedTuple):
@@ -110,9 +112,11 @@ class SiteReport(Message, frozen=True):
     follower_lags: FollowerLags = msgspec.field(default_factory=dict)
     # The `missing_blocks` that the site can still serve, from fewer than `pack_copies` stores.
     degraded_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
-    # By drained site: how many of its accepted blocks, and campaigns' documents, this site has not confirmed.
-    drain_dependencies: dict[str, int] = msgspec.field(default_factory=dict)
-    drain_return_counts: dict[str, int] = msgspec.field(default_factory=dict)  # Identify those drains.
+    # By campaign, unless the site can confirm nothing of it. Read it with `replicas.find_confirmed_blocks`.
+    unconfirmed_blocks: dict[str, bytes] = msgspec.field(default_factory=dict)
+    # By drained site: identifies the drain for which this site has started to check its copies again.
+    drain_return_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    is_rejoining: bool = False  # The site was restored, and checks no copy until it has rejoined (R12.10).
     ledger_age_s: float = 0.0  # Since the site last had a ledger quorum. Infinite if its leader has had none.
     has_store_route: bool = False  # A probe between its stores and another site's has just succeeded.
     own_file_uses: tuple[SoftwareUse, ...] = ()  # Their records show the site's copy of the pipeline's files.
@@ -177,9 +181,22 @@ class ConfirmRequest(Message, frozen=True):
         return [*self.documents, *(seal.manifest for seal in self.seals)]
 
 
-_REGISTRY = (Role.REGISTRY,)
+class CopyCheckRequest(Message, frozen=True):
+    """Check the copies of the documents, and of the blocks that `site` holds too."""
+
+    site: str
+    request_id: bytes  # A repetition only asks for the progress.
+
+
+class CopyCheckReply(Message, frozen=True):
+    report: SiteReport  # Its `ledger_sequence` includes every decision that preceded the request.
+    is_finished: bool  # Each check has a result, so a block that is not confirmed needs a repair.
+
+
+_REGISTRY, _OPERATOR = (Role.REGISTRY,), (Role.OPERATOR,)
 # The reply also has the third sites' reports, so a site is silent only if no other site hears it.
 # The request names those to omit.
 GET_REPORTS = Method("site.reports", list[str], list[AgedReport], remote_roles=_REGISTRY)
 OFFER_BLOCK = Method("site.offer", Offer, OfferReply, remote_roles=_REGISTRY)
 CONFIRM_FILES = Method("site.confirm", ConfirmRequest, list[Availability], remote_roles=_REGISTRY)
+CHECK_COPIES = Method("site.check_copies", CopyCheckRequest, CopyCheckReply, _OPERATOR, _OPERATOR)

@@ -10,15 +10,13 @@ from pyroaring import BitMap
 from skyledger.ledger.campaign import Campaign
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.files import FileKind, Seal
-from skyledger.protocol.sites import Offer
+from skyledger.protocol.sites import DOCUMENTS_BLOCK, Offer
 from skyledger.protocol.storage import BlockFiles, FetchOptions, Purpose
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.block_states import STATES_WITH_RESULTS
 from skyledger.registry.campaign import SiteCampaign
 
 LOCAL_FETCH_OPTIONS = FetchOptions((), Purpose.REPAIR)
-# In a bitmap of blocks, this stands for the campaign's documents, which every site holds.
-DOCUMENTS_BLOCK = (1 << 32) - 1
 
 
 class BlockHoldings(NamedTuple):

@@ -21,6 +21,7 @@ class CampaignAudit:
     def __init__(self, campaign: SiteCampaign) -> None:
         self.campaign = campaign
         self.unchecked_blocks = BitMap()  # Queued or running.
+        self.invalidated_blocks = BitMap()  # The `unchecked_blocks` whose last result no longer counts.
         # The `unchecked_blocks` that `status` shows: a store has changed, or their check is overdue.
         self.reported_blocks = BitMap()
         # By the fields of each block's last `RepairResult`, unless they are HELD.
@@ -46,9 +47,16 @@ class CampaignAudit:
         """Return those of `blocks` that the caller must queue."""
         new_blocks = blocks - self.unchecked_blocks
         self.unchecked_blocks |= blocks
+        self.invalidated_blocks |= blocks
         self._current_checks -= blocks
         if is_reported:
             self.reported_blocks |= blocks
+        return new_blocks
+
+    def retry_blocks(self, blocks: BitMap) -> BitMap:
+        """Like `invalidate_blocks`, for failed `blocks`, whose last results remain valid."""
+        new_blocks = blocks - self.unchecked_blocks
+        self.unchecked_blocks |= blocks
         return new_blocks
 
     def mark_overdue_blocks(self) -> None:
@@ -70,7 +78,12 @@ class CampaignAudit:
             if availability != Availability.HELD:
                 failures[availability].add(block)
         if is_current:
-            for blocks in (self.unchecked_blocks, self.reported_blocks, self._aging_blocks):
+            for blocks in (
+                self.unchecked_blocks,
+                self.invalidated_blocks,
+                self.reported_blocks,
+                self._aging_blocks,
+            ):
                 blocks.discard(block)
         return is_current
 

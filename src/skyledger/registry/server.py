@@ -77,6 +77,7 @@ class RegistryServer:
         self._route_to_leader(jobs.LIST_FAILURE_REPORTS, lambda services: services.triage.list_reports)
         self._route_to_leader(jobs.EXPLAIN_JOBS, lambda services: services.triage.explain_jobs)
         self._route_to_leader(sites.GET_REPORTS, lambda services: services.reporter.get_reports)
+        self._route_to_leader(sites.CHECK_COPIES, lambda services: services.reporter.check_copies)
         self._route_to_leader(sites.OFFER_BLOCK, lambda services: services.controller.receive_offer)
         self._route_to_leader(sites.CONFIRM_FILES, lambda services: services.publisher.confirm_files)
         self._route_to_leader(

@@ -2,18 +2,20 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 
 from pyroaring import BitMap
 
-from skyledger.ledger.replicas import find_underreplicated_blocks, format_campaign
+from skyledger.ledger.replicas import format_campaign
 from skyledger.protocol.ledger import CampaignDelta, LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.protocol.sites import DOCUMENTS_BLOCK, CopyCheckRequest
 from skyledger.protocol.storage import Availability
 from skyledger.protocol.work import Completion, StoreGeneration
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlocksConfirmed, BlockSealed, Entry, StoresAudited
-from skyledger.registry.holdings import DOCUMENTS_BLOCK, find_required_blocks, select_blocks_with_results
+from skyledger.registry.holdings import find_required_blocks, select_blocks_with_results
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.repair import Repairer
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
@@ -26,6 +28,7 @@ LOST_FILE_RETRY_S = 30.0
 REPORT_AUDIT_AFTER_S = 5.0  # A precautionary check that ends sooner is no problem.
 CONFIRMATION_INTERVAL_S = 30.0
 MIN_NEWLY_CONFIRMED_BLOCKS = 64  # A new leader checks fewer again, which saves log entries.
+MAX_CHECK_REQUESTS = 64  # Concurrent ones.
 STORAGE_PASS_INTERVAL_S = 600.0
 STORAGE_PASS_PAUSE_S = 0.2  # After each block.
 
@@ -68,6 +71,7 @@ class Auditor:
         self._change_count = int(time.time() * 1e6)  # A restore from a backup repeats terms.
         self.drain_return_counts = self._identify_drains()
         self._audits: dict[str, CampaignAudit] = {}
+        self._check_requests: deque[CopyCheckRequest] = deque(maxlen=MAX_CHECK_REQUESTS)
         self._observed: dict[str, _ObservedHoldings] = {}
         # Done jobs exist at this site only, so their repair must not wait for fetches over a slow link.
         self._urgent_queue, self._replica_queue = CheckQueue(), CheckQueue()
@@ -103,22 +107,25 @@ class Auditor:
         """Count the blocks that the site's problems show as unchecked or failed."""
         return sum(len(blocks | audit.find_failed_blocks()) for audit, blocks in self._list_reported_blocks())
 
-    def count_drain_dependencies(self) -> dict[str, int]:
-        """Return, by drained site, how many of its accepted blocks and documents are not confirmed here."""
-        counts = dict.fromkeys(self._context.machine.ledger.site_modes.drained, 0)
-        documents = BitMap([DOCUMENTS_BLOCK])
-        for audit, reported_blocks in self._list_reported_blocks() if counts else ():
-            held_blocks = audit.campaign.ledger.held_blocks
-            # Intermediates are repaired from local copies only, so they never depend on a drained site.
+    def serialize_unconfirmed_blocks(self) -> dict[str, bytes]:
+        """Return, by campaign, the replicas and documents that no valid check has found HELD."""
+        documents, bitmaps = BitMap([DOCUMENTS_BLOCK]), {}
+        for audit, blocks in self._list_pending_blocks() if self._are_stores_known.is_set() else ():
+            # Intermediates are repaired from local copies only, so no other site depends on them.
             failed_blocks = audit.find_missing_replicas() | (audit.find_failed_blocks() & documents)
-            unconfirmed_blocks = reported_blocks | audit.unchecked_blocks | failed_blocks
-            confirmed_blocks = (held_blocks[self._context.site] | documents) - unconfirmed_blocks
-            for site in counts:
-                # With over three sites, other sites may have both further copies of a block.
-                short_blocks = find_underreplicated_blocks(audit.campaign.ledger, [site], {})
-                blocks = held_blocks[site] & (held_blocks[self._context.site] | short_blocks)
-                counts[site] += len((blocks | documents) - confirmed_blocks)
-        return counts
+            held_blocks = audit.campaign.ledger.held_blocks[self._context.site] | documents
+            bitmaps[audit.campaign.name] = BitMap((blocks | failed_blocks) & held_blocks, optimize=True)
+        return {name: blocks.serialize() for name, blocks in bitmaps.items()}
+
+    def check_shared_blocks(self, request: CopyCheckRequest) -> bool:
+        """Start the checks, unless `request` is a repetition. Return whether each has a result."""
+        if request not in self._check_requests:
+            self._check_requests.append(request)
+            self._schedule_shared_blocks(request.site)
+        return self._are_stores_known.is_set() and not any(
+            blocks.intersect(self._find_shared_blocks(audit, request.site))
+            for audit, blocks in self._list_pending_blocks()
+        )
 
     def serialize_missing_blocks(self) -> dict[str, bytes]:
         return self._serialize_blocks(CampaignAudit.find_missing_replicas)
@@ -130,13 +137,28 @@ class Auditor:
         selections = ((name, select_blocks(audit)) for name, audit in self._audits.items())
         return {name: blocks.serialize() for name, blocks in selections if blocks}
 
+    def _list_pending_blocks(self) -> list[tuple[CampaignAudit, BitMap]]:
+        """Return the blocks that have no valid result of a check."""
+        has_down_store = self._has_down_store()
+        return [
+            (audit, self._find_required_blocks(audit) if has_down_store else audit.invalidated_blocks)
+            for audit in self._audits.values()
+        ]
+
     def _list_reported_blocks(self) -> list[tuple[CampaignAudit, BitMap]]:
+        has_down_store = self._has_down_store()
+        return [
+            (audit, self._find_required_blocks(audit) if has_down_store else audit.reported_blocks)
+            for audit in self._audits.values()
+        ]
+
+    def _has_down_store(self) -> bool:
         """A store that is down leaves every block in doubt, although its audit has yet to start."""
         self._observe_tokens()
-        if self._tokens.keys().isdisjoint(self._monitor.list_unavailable_holders()):
-            return [(audit, audit.reported_blocks) for audit in self._audits.values()]
-        ledger = self._context.machine.ledger
-        return [(audit, find_required_blocks(ledger, audit.campaign)) for audit in self._audits.values()]
+        return not self._tokens.keys().isdisjoint(self._monitor.list_unavailable_holders())
+
+    def _find_required_blocks(self, audit: CampaignAudit) -> BitMap:
+        return find_required_blocks(self._context.machine.ledger, audit.campaign)
 
     def _describe_pending_audit(self) -> Iterator[Problem]:
         reported_blocks, down_stores = self._list_reported_blocks(), self._monitor.list_unavailable_holders()
@@ -239,14 +261,19 @@ class Auditor:
         return {site: ledger.count_returns(site) for site in ledger.site_modes.drained}
 
     def _observe_drains(self) -> None:
-        """A drain needs new checks, because a file may have been deleted without a new token."""
         previous_counts, self.drain_return_counts = self.drain_return_counts, self._identify_drains()
         new_drains = dict(self.drain_return_counts.items() - previous_counts.items())
         for site in sorted(new_drains.keys() - {self._context.site}):
-            for audit in self._audits.values():
-                held_blocks = audit.campaign.ledger.held_blocks
-                blocks = held_blocks[site] & held_blocks[self._context.site]
-                self._schedule_blocks(audit, blocks | BitMap([DOCUMENTS_BLOCK]))
+            self._schedule_shared_blocks(site)
+
+    def _schedule_shared_blocks(self, site: str) -> None:
+        """Giving up `site` needs new checks, because a file may have been deleted without a new token."""
+        for audit in self._audits.values():
+            self._schedule_blocks(audit, self._find_shared_blocks(audit, site))
+
+    def _find_shared_blocks(self, audit: CampaignAudit, site: str) -> BitMap:
+        held_blocks = audit.campaign.ledger.held_blocks
+        return (held_blocks.get(site, BitMap()) & held_blocks[self._context.site]) | BitMap([DOCUMENTS_BLOCK])
 
     def _observe_tokens(self) -> None:
         if (tokens := self._monitor.get_contents_tokens()) != self._tokens:
@@ -264,6 +291,10 @@ class Auditor:
 
     def _schedule_blocks(self, audit: CampaignAudit, blocks: BitMap, *, is_reported: bool = False) -> None:
         if new_blocks := audit.invalidate_blocks(blocks, is_reported=is_reported):
+            self._queue_blocks(audit, new_blocks)
+
+    def _retry_blocks(self, audit: CampaignAudit, blocks: BitMap) -> None:
+        if new_blocks := audit.retry_blocks(blocks):
             self._queue_blocks(audit, new_blocks)
 
     def _queue_blocks(self, audit: CampaignAudit, blocks: BitMap) -> None:
@@ -311,7 +342,7 @@ class Auditor:
         is_settled = True
         for audit in self._audits.values():
             blocks = audit.find_failed_blocks() - audit.failed_blocks[Availability.LOST]
-            self._schedule_blocks(audit, blocks)
+            self._retry_blocks(audit, blocks)
             is_settled &= not (blocks or audit.reported_blocks)
         if is_settled and self._tokens != self._context.machine.audited_tokens:
             await self._context.commit_entry(StoresAudited(self._tokens))
@@ -329,7 +360,7 @@ class Auditor:
     async def _retry_lost_blocks(self) -> None:
         """Another site may have been restored from a backup."""
         for audit in self._audits.values():
-            self._schedule_blocks(audit, audit.failed_blocks[Availability.LOST])
+            self._retry_blocks(audit, audit.failed_blocks[Availability.LOST])
 
     async def _check_site_storage(self) -> float:
         """Detect deletions by others, such as a purge policy. Stores keep no index of site storage."""

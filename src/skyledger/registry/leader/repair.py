@@ -11,11 +11,12 @@ from skyledger.protocol.files import FileKind, FileRef, Seal
 from skyledger.protocol.ledger import Reassign
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.records import REQUIRED_SITE_COUNT, MoveReason
+from skyledger.protocol.sites import DOCUMENTS_BLOCK
 from skyledger.protocol.storage import Availability, BlockFiles, Purpose
 from skyledger.protocol.store import PACK_KINDS
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import decode_completion
-from skyledger.registry.holdings import DOCUMENTS_BLOCK, LOCAL_FETCH_OPTIONS, BlockHoldings, describe_holdings
+from skyledger.registry.holdings import LOCAL_FETCH_OPTIONS, BlockHoldings, describe_holdings
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, LeaderContext
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers

@@ -5,9 +5,16 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from skyledger.net.rpc import Identity
+from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.protocol.problems import Problem
-from skyledger.protocol.sites import AgedReport, Capacity, SiteReport, select_reports
+from skyledger.protocol.sites import (
+    AgedReport,
+    Capacity,
+    CopyCheckReply,
+    CopyCheckRequest,
+    SiteReport,
+    select_reports,
+)
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.context import LeaderContext
@@ -110,6 +117,14 @@ class Reporter:
         omitted, reports, now = {caller.site, *omitted_sites}, self.collect_reports(), get_time()
         return [replace(aged, sender_time=now) for site, aged in reports.items() if site not in omitted]
 
+    async def check_copies(self, _caller: Identity, request: CopyCheckRequest) -> CopyCheckReply:
+        await self._context.group.confirm_leadership()
+        if not await self._link.confirm_copy():
+            raise RpcError(ErrorCode.UNAVAILABLE, f"site {self._context.site} is behind the ledger")
+        is_finished = self._auditor.check_shared_blocks(request)
+        self.refresh_report()
+        return CopyCheckReply(self._report, is_finished)
+
     def _build_report(self, sources: Iterable[CampaignSource]) -> SiteReport:
         context = self._context
         if context.is_rejoining:  # The other services have not started.
@@ -118,6 +133,7 @@ class Reporter:
                 version=(context.term, next(self._versions)),
                 ledger_sequence=context.machine.ledger.sequence,
                 problems=(context.gate.build_problem(),),
+                is_rejoining=True,
                 ledger_age_s=self._link.age_s,
             )
             return _combine_reports(
@@ -143,7 +159,7 @@ class Reporter:
             relayed_bytes=relayed_bytes,
             repair_block_count=self._auditor.count_pending_blocks(),
             degraded_blocks=self._auditor.serialize_degraded_blocks(),
-            drain_dependencies=self._auditor.count_drain_dependencies(),
+            unconfirmed_blocks=self._auditor.serialize_unconfirmed_blocks(),
             drain_return_counts=self._auditor.drain_return_counts,
             follower_lags=self._node_health.get_follower_lags(),
             ledger_age_s=self._link.age_s,
