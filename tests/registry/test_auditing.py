@@ -18,7 +18,9 @@ class AuditHarness:
             machine=site.machine, site=NORTHMOOR, observe_entries=site.machine.observers.append
         )
         context.start_task = lambda function, *arguments: asyncio.create_task(function(*arguments))
-        monitor = AsyncMock(get_contents_tokens=self.tokens.copy, list_unavailable_holders=list)
+        monitor = AsyncMock(
+            get_contents_tokens=self.tokens.copy, list_unavailable_holders=list, count_unverified_files=dict
+        )
         monitor.wait_for_expired_admissions.return_value = set()
         self.auditor = auditing.Auditor(context, AsyncMock(repair_block=self._repair_block), monitor)
         self.auditor.start()

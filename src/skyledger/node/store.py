@@ -42,7 +42,7 @@ from skyledger.store.pack_lists import PackLists
 from skyledger.store.peers import StorePeers
 from skyledger.store.receiver import FileReceiver
 from skyledger.store.routes import RouteProber
-from skyledger.store.scrub import run_scrub
+from skyledger.store.scrub import run_scrub, verify_files
 from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
 from skyledger.store.site_service import open_site_storage
@@ -130,6 +130,7 @@ async def run_store(
         if site_storage:
             site_storage.start(tasks, network, client)
             tasks.create_task(cleaner.run_listings())
+        tasks.create_task(verify_files(inventory, monitors))
         tasks.create_task(run_scrub(inventory, monitors, random))
         tasks.create_task(releases.evict_idle_plans())
         tasks.create_task(reuse.evict_idle_plans())
@@ -161,6 +162,7 @@ async def run_store(
                 colocated_file_count=inventory.colocated_file_count,
                 free_bytes=(site_storage.monitor if site_storage else disk_monitor).free_bytes,
                 device_id=disk_monitor.device_id,
+                unverified_file_count=len(inventory.unverified_files),
             )
 
         while True:

@@ -138,6 +138,7 @@ class StoreHeartbeat(Message, frozen=True):
     free_bytes: int | None = None  # Of the site storage, if there is one. None if it has no known limit.
     device_id: int = 0  # Stores of one host with equal ids share `free_bytes`.
     history_token: int = 0  # Of the same update as `ledger_sequence`.
+    unverified_file_count: int = 0  # It found them at its start, and has yet to reread them.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.

@@ -285,6 +285,7 @@ class ReportRequest(Message, frozen=True):
     pack_copies: int | None = None  # How many copies of each pack the worker stored. None without an upload.
     record_detail: RecordDetail = RecordDetail.FULL
     campaign: str | None = None  # The subject of `cancelled_slot_seconds`.
+    store_host_count: int | None = None  # Of the site's stores in the worker's cluster file, after an upload.
 
     @property
     def size(self) -> int:

@@ -12,6 +12,8 @@ import itertools
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
+from pyroaring import BitMap
+
 from skyledger.ledger.rules import select_acceptable_blocks
 from skyledger.plan.phases import BlockGroup
 from skyledger.protocol.files import Seal
@@ -134,14 +136,18 @@ class CheckpointPlanner:
             return f"has waited {now - handoffs[0].started_at:.0f} s for a receipt; {transfers}"
         return None
 
-    def select_checkpoint(self) -> list[CheckpointBlock]:
+    def select_checkpoint(self, unconfirmed_blocks: BitMap | None = None) -> list[CheckpointBlock]:
+        """The receipts of `unconfirmed_blocks` do not count."""
         self._follow_campaign()
         if self.campaign.ledger.spec.required_site_count == 1 and self.campaign.site in self._fenced_sites:
             return []  # The ledger would refuse its own receipts.
         schemas, final_schema = self.campaign.state.schemas, self.campaign.ledger.catalog_schema
+        receipts = self._limit_receipts()
+        if unconfirmed_blocks:
+            receipts = {block: item for block, item in receipts.items() if block not in unconfirmed_blocks}
         candidates = {
             block: CheckpointBlock(self._seals[block], receipt, schemas.get_digest(block, final_schema))
-            for block, receipt in select_closed_receipts(self.campaign, self._limit_receipts()).items()
+            for block, receipt in select_closed_receipts(self.campaign, receipts).items()
         }
         return select_acceptable_blocks(self.campaign.ledger, self.campaign.site, candidates)
 

@@ -31,6 +31,7 @@ class Inventory(abc.ABC):
         self.admitted_until = -math.inf
         self.unswept_blocks: dict[BlockKey, None] = {}  # Accepted, and not yet compared with the manifest.
         self.unreadable_files: dict[FileRef, FileRanges] = {}  # With the read that failed.
+        self.unverified_files: list[FileRef] = []  # Found on the store's own disk, and not yet reread.
         self.cleanup_failures: dict[BlockKey, str] = {}  # Why a listing or a deletion failed.
         self.pending_deletions = OrderedDict[FileRef, None]()
         self._copies_in_flight: Counter[FileRef] = Counter()

@@ -36,6 +36,7 @@ class LocalInventory(Inventory):
         files = await asyncio.to_thread(self._files.load_files)
         await asyncio.to_thread(self._files.sync_files, files)
         self._add_files(files)
+        self.unverified_files = list(files)
 
     def _add_files(self, files: Iterable[FileRef]) -> None:
         for file in files:

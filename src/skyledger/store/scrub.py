@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Iterable
 from contextlib import suppress
 from random import Random
 
@@ -17,9 +18,19 @@ logger = logging.getLogger(__name__)
 PASS_INTERVAL_S = 10.0
 SITE_PASS_INTERVAL_S = 600.0  # Site storage has its own scrub, and may charge for requests.
 BATCH_BLOCKS = 16
+VERIFIED_FILES_PER_STEP = 256
 BYTES_PER_S = 16 << 20
 BATCH_BYTES = 4 << 20
 FILE_OVERHEAD_BYTES = 64 << 10  # Limits small files to 256 per second.
+
+
+async def verify_files(inventory: Inventory, monitors: MonitorGroup) -> None:
+    """Reread what the store found at its start, without a rate limit: an audit reads only headers."""
+    while files := inventory.unverified_files[-VERIFIED_FILES_PER_STEP:]:
+        for batch in _split_files(files):
+            while not await _read_batch(inventory, monitors, batch):
+                await asyncio.sleep(PASS_INTERVAL_S)
+        del inventory.unverified_files[-len(files) :]
 
 
 async def run_scrub(inventory: Inventory, monitors: MonitorGroup, random: Random) -> None:
@@ -36,23 +47,30 @@ async def run_scrub(inventory: Inventory, monitors: MonitorGroup, random: Random
                 if inventory.is_site_wide:  # Workers write there without a store (R16.3).
                     inventory.schedule_deletions(files)
                     inventory.schedule_sweeps(group)
-                await _scrub_files(inventory, monitors, files)
+                for batch in _split_files(files):
+                    await _read_batch(inventory, monitors, batch)
+                    await asyncio.sleep(sum(map(_get_cost, batch)) / BYTES_PER_S)
 
 
-async def _scrub_files(inventory: Inventory, monitors: MonitorGroup, files: list[FileRef]) -> None:
+def _split_files(files: list[FileRef]) -> Iterable[list[FileRanges]]:
     extents = (
         FileRanges(file, [offset], [min(BATCH_BYTES, file.size - offset)])
         for file in files
         for offset in range(0, file.size or 1, BATCH_BYTES)
     )
-    for batch in split_batches(extents, BATCH_BYTES, _get_cost):
-        while monitors.failure:  # Otherwise every file would be recorded as unreadable.
-            await asyncio.sleep(PASS_INTERVAL_S)
-        try:
-            await inventory.read_ranges(batch)  # Quarantines the files that fail their checksums.
-        except (OSError, SkyledgerError) as error:
-            logger.warning("cannot scrub: %s", error)
-        await asyncio.sleep(sum(map(_get_cost, batch)) / BYTES_PER_S)
+    return split_batches(extents, BATCH_BYTES, _get_cost)
+
+
+async def _read_batch(inventory: Inventory, monitors: MonitorGroup, batch: list[FileRanges]) -> bool:
+    """Return False after an error that says nothing about the files."""
+    while monitors.failure:  # Otherwise every file would be recorded as unreadable.
+        await asyncio.sleep(PASS_INTERVAL_S)
+    try:
+        await inventory.read_ranges(batch)  # Quarantines the files that fail their checksums.
+    except (OSError, SkyledgerError) as error:
+        logger.warning("cannot scrub: %s", error)
+        return False
+    return True
 
 
 def _get_cost(extent: FileRanges) -> int:

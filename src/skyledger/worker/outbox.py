@@ -252,7 +252,7 @@ class Outbox:
         )
         subject = f"block {completion.block}, epoch {completion.epoch}"
         reply, usage = ReportReply([], needs_upload=True), None
-        copy_count = self._context.stores.cluster.get_pack_copies(self._context.site)
+        cluster, site = self._context.stores.cluster, self._context.site
         backoff = self._create_backoff()
         while reply.needs_upload:
             generation = self._store_generation
@@ -271,8 +271,9 @@ class Outbox:
                 generation,
                 pipeline_digest,
                 exclusions,
-                copy_count,
+                cluster.get_pack_copies(site),
                 buffer.record_detail,
+                store_host_count=cluster.store_host_counts[site],
             )
             reply = await self._send_report(subject, request, flushed_at)
             if reply.needs_upload:  # This repeats while stores have a lower `pack_copies` than the leader.

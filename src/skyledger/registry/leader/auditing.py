@@ -78,11 +78,15 @@ class Auditor:
         # An earlier leader may have seen a store change.
         self.has_store_changed = bool(self._tokens or context.machine.campaigns)
         self._are_stores_known = asyncio.Event()
-        self._audit_changed: EventSource[()] = EventSource()
-        context.problem_sources += [self._describe_pending_audit, self._describe_failed_repairs]
+        self.changed: EventSource[()] = EventSource()  # A check was queued, or has ended.
+        context.problem_sources += [
+            self._describe_pending_audit,
+            self._describe_failed_repairs,
+            self._describe_doubtful_stores,
+        ]
 
     def start(self) -> None:
-        context, changed = self._context, self._audit_changed
+        context, changed = self._context, self.changed
         for campaign in reversed(context.machine.campaigns.values()):
             self._add_campaign(campaign)
         context.observe_entries(self._observe_entry)
@@ -127,6 +131,13 @@ class Auditor:
             for audit, blocks in self._list_pending_blocks()
         )
 
+    def find_unconfirmed_results(self, campaign: str) -> BitMap:
+        """Return the campaign's blocks of which any file may lack a copy. New files need no reread."""
+        audit = self._audits[campaign]
+        if self._has_down_store() or not self._are_stores_known.is_set():
+            return self._find_required_blocks(audit)
+        return audit.invalidated_blocks | audit.find_failed_blocks()
+
     def serialize_missing_blocks(self) -> dict[str, bytes]:
         return self._serialize_blocks(CampaignAudit.find_missing_replicas)
 
@@ -139,9 +150,11 @@ class Auditor:
 
     def _list_pending_blocks(self) -> list[tuple[CampaignAudit, BitMap]]:
         """Return the blocks that have no valid result of a check."""
-        has_down_store = self._has_down_store()
+        copy_count = self._context.cluster.get_pack_copies(self._context.site)
+        # With fewer such stores, each file that an audit finds HELD has a copy that was reread, or is new.
+        is_in_doubt = self._has_down_store() or len(self._monitor.count_unverified_files()) >= copy_count
         return [
-            (audit, self._find_required_blocks(audit) if has_down_store else audit.invalidated_blocks)
+            (audit, self._find_required_blocks(audit) if is_in_doubt else audit.invalidated_blocks)
             for audit in self._audits.values()
         ]
 
@@ -173,6 +186,18 @@ class Auditor:
                     f"has yet to check and repair {block_count:,} block(s){cause}",
                     "start or replace the stores that are down" if down_stores else "wait for the repair",
                 )
+
+    def _describe_doubtful_stores(self) -> Iterator[Problem]:
+        subject = f"{self._context.site} may be short of copies"
+        if counts := self._monitor.count_unverified_files():
+            cause = f"{format_stores(counts)} restarted, with {sum(counts.values()):,} file(s) left to reread"
+            yield Problem(ProblemKind.REPAIR, f"{subject}: {cause}", "wait for the check")
+        if self._monitor.has_colocated_files:
+            yield Problem(
+                ProblemKind.MISSING_COPIES,
+                f"{subject}: some files have two copies on one host",
+                "start, replace or free space on the stores of its other hosts",
+            )
 
     def _describe_failed_repairs(self) -> Iterator[Problem]:
         problems = _FAILURE_PROBLEMS
@@ -225,7 +250,8 @@ class Auditor:
                 name, block = seal.manifest.campaign, seal.manifest.block
                 if local_seal := self._audits[name].campaign.get_local_seal(block):
                     self._observed[name].manifests[block] = local_seal.manifest
-                if self.has_store_changed:
+                # R25.5: no second site checks the files of a lone one's blocks.
+                if self.has_store_changed or self._audits[name].campaign.ledger.spec.required_site_count == 1:
                     self.schedule_block(name, block)
             case Completion() if entry.reused and self.has_store_changed:  # `PackVerifier` checks the others.
                 self.schedule_block(entry.campaign, entry.block)
@@ -310,7 +336,7 @@ class Auditor:
                 for _ in range(min(len(batch), AUDIT_CONCURRENCY - queue.consumer_count)):
                     queue.consumer_count += 1
                     self._context.start_task(self._run_checks, queue)
-        self._audit_changed.emit()
+        self.changed.emit()
 
     async def _follow_first_heartbeats(self) -> None:
         audited_stores = set(self._context.machine.audited_tokens)
@@ -329,7 +355,7 @@ class Auditor:
                 await asyncio.sleep(AUDIT_INTERVAL_S)
             if not audit.finish_check(block, result):
                 self._queue_blocks(audit, BitMap([block]))
-            self._audit_changed.emit()
+            self.changed.emit()
         queue.consumer_count -= 1
 
     async def _run_audit(self) -> float | None:

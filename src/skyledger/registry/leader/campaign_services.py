@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from skyledger.protocol.ledger import LedgerDelta
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.leader.adopting import Adopter
+from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.campaign_reports import CampaignReporter
 from skyledger.registry.leader.checkpointing import Checkpointer
 from skyledger.registry.leader.context import CampaignContext, LeaderContext
@@ -39,6 +40,7 @@ class CampaignSupervisor:
     peers: Peers
     replicator: BlockReplicator
     repairer: Repairer
+    auditor: Auditor
     dispatcher: Dispatcher
     receiver: Receiver
     sealer: Sealer
@@ -77,7 +79,7 @@ class CampaignServices:
         dispatcher = CampaignDispatcher(context, site.dispatcher)
         adopter = Adopter(context, link, dispatcher)
         reuser = Reuser(context, dispatcher, adopter, site.verifier)
-        self.checkpointer = Checkpointer(context, link, peers, dispatcher)
+        self.checkpointer = Checkpointer(context, link, peers, dispatcher, site.auditor)
         self.checkpointer.block_unreadable.add_callback(site.repairer.request_repair)
         self.external_inputs = ExternalInputMonitor(context, peers)
         software = SoftwareMonitor(context, peers)

@@ -12,6 +12,7 @@ from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
 from skyledger.registry.entries import BlockSealed
 from skyledger.registry.frontier import awaits_checkpoint
+from skyledger.registry.leader.auditing import Auditor
 from skyledger.registry.leader.context import CampaignContext, LeaderContext, log_failed_step
 from skyledger.registry.leader.dispatch import CampaignDispatcher
 from skyledger.registry.leader.ledger_link import LedgerLink
@@ -33,12 +34,19 @@ class Checkpointer:
     """Idle while the site's copy of the ledger is stale, since its blocks may have been revoked."""
 
     def __init__(
-        self, context: CampaignContext, link: LedgerLink, peers: Peers, dispatcher: CampaignDispatcher
+        self,
+        context: CampaignContext,
+        link: LedgerLink,
+        peers: Peers,
+        dispatcher: CampaignDispatcher,
+        auditor: Auditor,
     ) -> None:
         self._context = context
         self._link = link
         self._peers = peers
         self._dispatcher = dispatcher
+        self._auditor = auditor
+        self._is_lone = context.campaign.ledger.spec.required_site_count == 1
         self.block_unreadable: EventSource[str, int] = EventSource()  # With the campaign's name.
         self._planner: CheckpointPlanner | None = None
         self._site_records: dict[str, SiteRecord] = {}  # When `_planner` was created.
@@ -57,7 +65,7 @@ class Checkpointer:
             min_interval_s=PLANNING_INTERVAL_S,
         )
         context.run_on_events(self._propose_checkpoint, self._handoff_ended, ledger_changed)
-        for source in (block_sealed, self._peers.reports_received):
+        for source in (self._auditor.changed, self._peers.reports_received):
             context.subscribe(source, self._skip_handoff)
 
     def find_waiting_block(self, campaign: SiteCampaign) -> PendingBlock | None:
@@ -77,14 +85,15 @@ class Checkpointer:
         if campaign.state.schemas.get_schema(block) and campaign.ledger.catalog_schema is None:
             return "waits for the catalog schema to be inherited or fixed"
         if awaits_checkpoint(campaign, block):
-            return "waits for a second site's receipt and a checkpoint"
+            evidence = "a check of its copies" if self._is_lone else "a second site's receipt"
+            return f"waits for {evidence} and a checkpoint"
         if readers := ", ".join(map(str, campaign.ledger.list_unaccepted_readers(block))):
             return f"will be accepted with a patch block that reads it ({readers})"
         return "will be accepted with the other blocks of its shard"
 
     def _skip_handoff(self) -> None:
-        """R25.5: a lone site's block needs no receipt."""
-        if self._context.campaign.ledger.spec.required_site_count == 1:
+        """R25.5: a lone site's block needs no receipt, but a check of its copies."""
+        if self._is_lone:
             self._handoff_ended.emit()
 
     def _get_planner(self) -> CheckpointPlanner | None:
@@ -146,7 +155,9 @@ class Checkpointer:
 
     async def _propose_checkpoint(self) -> None:
         planner = self._get_planner()
-        if planner and (blocks := planner.select_checkpoint()):
+        name = self._context.campaign.name
+        unconfirmed_blocks = self._auditor.find_unconfirmed_results(name) if self._is_lone else None
+        if planner and (blocks := planner.select_checkpoint(unconfirmed_blocks)):
             # Few of many campaigns have a checkpoint at once, and a barrier waits for each interval.
             campaign_count = len(self._context.machine.current_campaigns)
             next_at = get_time() + MIN_PROPOSAL_INTERVAL_S * math.sqrt(campaign_count)

@@ -1,4 +1,4 @@
-"""Checks the packs of a report that predates a store change, or has a lower `pack_copies` (P1)."""
+"""Checks the packs of a report that predates a store change, or of a worker with an old store list (P1)."""
 
 from collections.abc import Iterable, Mapping
 
@@ -50,6 +50,10 @@ class PackVerifier:
         return indexes
 
     def _has_too_few_copies(self, request: ReportRequest) -> bool:
+        """Two copies on one host count as one, if the site has more hosts than the worker knows."""
+        host_count = min(self._copy_count, self._context.cluster.store_host_counts[self._context.site])
+        if request.store_host_count is not None and request.store_host_count < host_count:
+            return True
         return request.pack_copies is not None and request.pack_copies < self._copy_count
 
     def audit_if_outdated(self, requests: Iterable[ReportRequest], generation: StoreGeneration) -> None:

@@ -65,6 +65,7 @@ class LeaderServices:
             peers,
             replicator,
             repairer,
+            auditor,
             self.dispatcher,
             self.receiver,
             sealer,

@@ -87,6 +87,7 @@ class StoreMonitor:
         self._busy_times: dict[str, float] = {}
         self._heartbeats: dict[str, StoreHeartbeat] = {}
         self._degraded: dict[str, StoreHeartbeat] = {}  # The heartbeats with a problem or an overload.
+        self._unverified_counts: dict[str, int] = {}  # By store: its `unverified_file_count`, unless 0.
         # The tokens of replaced machines that were still serving.
         self._predecessor_tokens: dict[str, int] = {}
         self._retention_log = RetentionLog(context.machine.ledger)
@@ -125,6 +126,10 @@ class StoreMonitor:
             del self._last_report_times[heartbeat.store]
             self._last_report_times[heartbeat.store] = get_time()
         self._heartbeats[heartbeat.store] = heartbeat
+        if heartbeat.unverified_file_count:
+            self._unverified_counts[heartbeat.store] = heartbeat.unverified_file_count
+        else:
+            self._unverified_counts.pop(heartbeat.store, None)
         self.traffic.record_heartbeat(heartbeat)
         if _find_store_problem(heartbeat) or heartbeat.has_refused_callers or not heartbeat.is_writable:
             self._degraded[heartbeat.store] = heartbeat
@@ -213,6 +218,11 @@ class StoreMonitor:
         return (
             [] if self._context.machine.storage.url and len(stores) < len(self._last_report_times) else stores
         )
+
+    def count_unverified_files(self) -> dict[str, int]:
+        """Return, by store that is up, how many files it has yet to reread since its start."""
+        down_stores = set(self.list_down_stores())
+        return {store: count for store, count in self._unverified_counts.items() if store not in down_stores}
 
     def _find_unwritable_stores(self) -> set[str]:
         stores = {store for store, heartbeat in self._degraded.items() if not heartbeat.is_writable}
