@@ -98,6 +98,10 @@ def test_duration_keeps_its_unit(types):
     assert (leaf["x"].to_pylist(), leaf.field("x").metadata) == ([1500], {b"unit": b"ms"})
 
 
+def test_pixel_count_may_be_named_npix():
+    assert publish_table(create_table(npix=[7]))["npix"].to_pylist() == [7]
+
+
 def test_named_pandas_index_is_published():
     frame = pd.DataFrame({"ra": [1.0], "dec": [0.0]}, pd.RangeIndex(7, 8, name="source"))
     assert publish_table(pa.Table.from_pandas(frame))["source"].to_pylist() == [7]
@@ -119,6 +123,9 @@ def test_range_index_that_may_predate_a_sort_is_refused():
         (create_position(1, "pix"), "unit 'pix'"),
         (create_table(ra=[-999.0]), "ra = -999"),
         (create_table(Norder=[3]), "'Norder' is reserved"),
+        (create_table(OBJECT_ID=[3]), "'OBJECT_ID' is reserved"),
+        (create_table(dir=[3]), "'dir' is reserved"),
+        (create_table(b=[1], B=[2]), "'B' is a duplicate of 'b'"),
         (
             create_table(x=pa.array([{"a": 1}], pa.struct({"a": pa.duration("s")}))),
             "contains the type duration",

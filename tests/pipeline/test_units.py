@@ -58,6 +58,11 @@ def test_equal_types_are_compared_like_different_ones(types):
                 gather_bands(*tables)
 
 
+def test_columns_of_two_jobs_may_not_differ_only_in_letter_case():
+    with pytest.raises(ValueError, match="'FLUX' is a duplicate of 'flux'"):
+        gather_bands(create_table("nJy"), create_table("nJy").rename_columns(["FLUX", "sky"]))
+
+
 def encode_table(writer, path):
     if writer == "leaf":
         return encode_rows_as_leaf(create_table("ct")).contents

@@ -1,6 +1,7 @@
 """A release of a graph with stages of every dimension."""
 
 import asyncio
+import dataclasses
 import hashlib
 import json
 import shutil
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from skyledger.formats.manifest import HEADER_KEY
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.plan import decode_plan
 from skyledger.protocol.release import CandidateSelection, trim_records
 from skyledger.release import building
 from skyledger.release.environments import scan_uses
@@ -176,6 +178,23 @@ def test_many_small_outputs_are_archived(stage_campaign, tmp_path, monkeypatch):
     for changed in (contents[:-1], contents + "0", "S" + contents[1:]):
         path.write_text(changed)
         assert_tampering_detected(directory)
+
+
+@pytest.mark.slow
+def test_outputs_whose_names_would_be_too_long_are_archived(stage_campaign, tmp_path, monkeypatch):
+    """An earlier release accepted such a plan."""
+    monkeypatch.setattr("skyledger.plan.output_paths.MAX_FILE_NAME_BYTES", len("band="))
+    monkeypatch.setattr(building, "decode_plan", lambda contents: name_exposures(decode_plan(contents)))
+    directory = (campaign := stage_campaign.copy_campaign()).publish_and_export(tmp_path / "release")
+    assert verify_release(directory).problems == []
+    assert asyncio.run(verify_stored_release(campaign))[0].problems == []
+    for output in ("calibrate/summary", "coadd/image"):
+        assert {path.name[:6] for path in (directory / "outputs" / output).iterdir()} == {"block-"}
+
+
+def name_exposures(plan):
+    exposures = dataclasses.replace(plan.exposures, ids=plan.exposures.ids.astype(str))
+    return dataclasses.replace(plan, exposures=exposures)
 
 
 def rewrite_manifest(campaign, block, column, change):

@@ -50,6 +50,7 @@ def test_table_without_any_position_is_published_apart(ra):
         ("calibrate", "sources", {"ra": ["a"], "dec": [1.0]}, "expected degrees as numbers"),
         ("calibrate", "sources", {"ra": [1.0], "dec": [1.0], "patch": [1]}, "'patch' is reserved"),
         ("summarize", "visit", {"exposure_id": [-5]}, "has the value -5, but the job's exposure_id is"),
+        ("summarize", "visit", {"BAND": ["other"]}, "'BAND' has the value 'other', but the job's band is"),
         ("coadd", "peaks", {"flux": [1.0]}, "either 'ra' and 'dec'"),
     ],
 )
@@ -62,6 +63,19 @@ def test_large_integers_of_a_jobs_own_object_id_are_reported():
     """Otherwise publication would widen the column to another job's floats, which the export cannot do."""
     encoded = create_encoder("summarize")[0].encode_tables({"visit": pa.table({"object_id": [2**53 + 1]})})
     assert encoded["visit"].summary.large_integer_columns == ("object_id",)
+
+
+def test_key_column_in_another_letter_case_is_not_duplicated():
+    encoder, job = create_encoder("summarize")
+    leaf = encoder.encode_tables({"visit": pa.table({"BAND": [job.band], "Dir": ["raw"]})})["visit"].leaf
+    assert decode_table(leaf.contents).column_names == ["exposure_id", "band", "Dir"]
+
+
+def test_dependent_table_may_not_hide_an_added_column():
+    encoder, job = create_encoder("measure")
+    catalog, shapes = {"ra": [job.ra], "dec": [job.dec]}, {"catalog_row": [0], "OBJECT_ID": [7]}
+    with pytest.raises(OutputError, match="'OBJECT_ID' is a duplicate of 'object_id'"):
+        encoder.encode_tables({"catalog": pa.table(catalog), "shapes": pa.table(shapes)})
 
 
 def test_unmatched_source_in_another_patch_is_counted():

@@ -1,7 +1,7 @@
 """The syntax of a stage's `command`: a list of arguments with `{placeholders}`."""
 
 import re
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from skyledger.specs.stages import Dimension
 
@@ -46,6 +46,20 @@ def qualify_program(command: Sequence[str]) -> list[str]:
     program, *arguments = command
     is_relative = "/" in program and not program.startswith(("/", "{"))
     return [PIPELINE_PREFIX + program if is_relative else program, *arguments]
+
+
+def list_input_files(inputs: Sequence[str], file_names: Mapping[str, str]) -> dict[str, tuple[str, str]]:
+    """Return the directory and the file name of each of a command's `inputs`. Raises `ValueError`."""
+    files: dict[tuple[str, str], str] = {}
+    for name in inputs:
+        source, _, output = name.rpartition(".")  # The shorthand names no source.
+        file_name = file_names.get(name, output)
+        if (other := files.setdefault((source, file_name), name)) != name:
+            raise ValueError(
+                f"file_names gives the inputs {other!r} and {name!r} the same file name {file_name!r}; "
+                "the default is the name of the output"
+            )
+    return {name: file for file, name in files.items()}
 
 
 def validate_command(key: str, command: Sequence[str], placeholders: Collection[str]) -> None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from skyledger.config.command import (
     COMMAND_PLACEHOLDERS,
     JOB_PLACEHOLDERS,
+    list_input_files,
     list_placeholders,
     validate_command,
 )
@@ -86,6 +87,7 @@ class StageConfig(Section, frozen=True):
         _validate_tables(self.build_spec())
 
     def _validate_settings(self) -> None:
+        list_input_files(self.inputs, self.file_names)
         if self.max_memory_gb and not 0 < (self.memory_gb or 0) <= self.max_memory_gb:
             raise ValueError(f"max_memory_gb = {self.max_memory_gb:g} requires a memory_gb of at most that")
         for item in self.unchecked_inputs:

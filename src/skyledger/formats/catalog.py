@@ -1,7 +1,7 @@
 """A patch job's catalog table as a finished HATS leaf file."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -92,6 +92,7 @@ def encode_rows_as_leaf(table: pa.Table) -> Leaf:
 
 
 def _encode_leaf_rows(rows: pa.Table, described_schema: pa.Schema, dropped_row_count: int) -> Leaf:
+    check_distinct_names(rows.schema.names)  # With the added columns.
     metadata = _encode_column_metadata(described_schema)
     schema_id = xxhash.xxh3_64_intdigest(bytes(rows.schema.serialize()) + metadata) >> 1
     try:
@@ -147,11 +148,24 @@ def _encode_column_metadata(schema: pa.Schema) -> bytes:
 
 
 def validate_column_names(names: list[str], reserved_names: tuple[str, ...]) -> None:
-    for name in reserved_names + PARTITION_COLUMNS:
-        if name in names:
+    """For a table that is partitioned by position. Raises `ValueError`."""
+    # Readers take only the directories of a path as columns, so SEP's `npix` hides nothing.
+    reserved = {name.lower() for name in (*reserved_names, *PARTITION_COLUMNS[:-1])}
+    for name in names:
+        if name.lower() in reserved or name in PARTITION_COLUMNS:
             raise ValueError(f"catalog column name {name!r} is reserved; rename or drop the column")
-    if len(set(names)) != len(names):
-        raise ValueError(f"catalog column names {names} contain a duplicate")
+    check_distinct_names(names)
+
+
+def check_distinct_names(names: Iterable[str]) -> None:
+    """DuckDB and Spark ignore letter case, and would return one column for the other. Raises `ValueError`."""
+    earlier_names: dict[str, str] = {}
+    for name in names:
+        if (key := name.lower()) in earlier_names:
+            raise ValueError(
+                f"column name {name!r} is a duplicate of {earlier_names[key]!r}, ignoring case; rename one"
+            )
+        earlier_names[key] = name
 
 
 def read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:

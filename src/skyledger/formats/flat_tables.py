@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 import pyarrow as pa
 
-from skyledger.formats.catalog import Leaf, encode_rows_as_leaf, validate_column_names
+from skyledger.formats.catalog import Leaf, check_distinct_names, encode_rows_as_leaf
 from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
 from skyledger.formats.leaf_columns import convert_durations, take_rows
 from skyledger.formats.numeric_types import is_numeric
@@ -18,12 +18,12 @@ def encode_flat_leaf(table: pa.Table, key: JobKey) -> Leaf:
     """Raises `ValueError` for an invalid table."""
     if not table.num_rows:
         return Leaf(b"", 0, 0)
-    validate_column_names(table.schema.names, ())
+    check_distinct_names(table.schema.names)
     table = convert_durations(table)
     for index, (name, value) in enumerate(key.items()):
-        if name in table.schema.names:
-            _check_key_column(table[name], name, value)
-            table = table.drop_columns(name)
+        for own_name in (item for item in table.schema.names if item.lower() == name):
+            _check_key_column(table[own_name], own_name, value)
+            table = table.drop_columns(own_name)
         table = table.add_column(index, name, _repeat_value(value, table.num_rows))
     return encode_rows_as_leaf(table)
 
@@ -60,6 +60,6 @@ def _check_key_column(column: pa.ChunkedArray, name: str, expected: int | str) -
     for value in column.unique().to_pylist():
         if value != expected and str(value) != str(expected):
             raise ValueError(
-                f"column {name!r} has the value {value!r}, but the job's {name} is {expected!r}; "
+                f"column {name!r} has the value {value!r}, but the job's {name.lower()} is {expected!r}; "
                 "rename or drop the column"
             )

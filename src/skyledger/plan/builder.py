@@ -19,6 +19,7 @@ from skyledger.plan.exposure_blocks import ExposureBlocks, divide_exposures
 from skyledger.plan.exposures import Exposures
 from skyledger.plan.footprints import list_extent_cells
 from skyledger.plan.graph import BlockGraph
+from skyledger.plan.output_paths import check_output_names
 from skyledger.plan.plan import Cone, Plan
 from skyledger.plan.scan import ScanResult, estimate_patches_per_image, scan_bands, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
@@ -44,6 +45,7 @@ def plan_survey(survey: Survey, config: CampaignConfig, base: Shards | None = No
         indexes, exposures = select_cone_images(exposures, camera, cone, order, patches_per_image)
         rows = rows.keep_exposures(indexes)
     plan = assemble_plan(exposures, survey.camera, config.sky, resolve_pipeline(config.pipeline), base)
+    check_output_names(plan.pipeline, exposures, plan.graph)
     return replace(
         plan,
         rows=rows,

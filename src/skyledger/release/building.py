@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from skyledger.ledger.results import count_results_by_version
 from skyledger.net.rpc import RpcError
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.output_paths import MIN_ARCHIVED_JOBS, find_long_names, list_output_suffixes
 from skyledger.plan.plan import Plan, decode_plan
 from skyledger.protocol.files import describe_document
 from skyledger.protocol.operator import CampaignRecords, PublishReply
@@ -37,8 +38,7 @@ from skyledger.release.reasons import check_sealed_reasons
 from skyledger.store.client import StoreClient
 from skyledger.system.errors import ReleaseRefusedError
 
-# An export archives the outputs of a detector or exposure stage that would be this many small files.
-MIN_ARCHIVED_JOBS = 20_000
+# An export archives the outputs of a detector or exposure stage that would be many files under this size.
 MAX_ARCHIVED_BYTES_PER_JOB = 64 << 10
 
 
@@ -201,21 +201,18 @@ async def build_catalog_documents(
             flat_tables=flat_tables,
             has_flat_schemas=True,
         )
-        return documents | {SETTINGS_PATH: layout.encode_json(_arrange_outputs(settings, records))}
+        return documents | {SETTINGS_PATH: layout.encode_json(_arrange_outputs(settings, records, plan))}
 
     return await asyncio.to_thread(encode_documents)
 
 
-def _arrange_outputs(settings: CollectionSettings, records: CampaignRecords) -> CollectionSettings:
+def _arrange_outputs(
+    settings: CollectionSettings, records: CampaignRecords, plan: Plan
+) -> CollectionSettings:
     """Add the settings that locate the published outputs besides the tables."""
     pipeline, graph = records.spec.pipeline, records.spec.graph
     table_stages = {name: stage.name for name, stage in pipeline.list_table_stages().items()}
-    suffixes: dict[str, dict[str, str]] = {}
-    for stage, spec in pipeline.stages.items():
-        for name in spec.publish:
-            if table_stages.get(name) != stage and name in spec.returned_outputs:
-                suffix = "." + (spec.get_file_name(name).partition(".")[2] or "bin")
-                suffixes.setdefault(stage, {})[name] = suffix
+    suffixes = list_output_suffixes(pipeline)
     if pipeline.is_shorthand:
         return replace(settings, output_suffixes=next(iter(suffixes.values()), {}))
     job_counts, byte_counts = Counter[str](), Counter[str]()
@@ -223,11 +220,15 @@ def _arrange_outputs(settings: CollectionSettings, records: CampaignRecords) -> 
         if not (dimension := graph.get_dimension(block)).has_patch and dimension.key_columns:
             job_counts[graph.get_stage_name(block)] += graph.job_counts[block]
             byte_counts[graph.get_stage_name(block)] += seal.published_bytes
+    long_names = find_long_names(pipeline, plan.exposures)  # No filesystem could hold such a stage's files.
     archived_stages = tuple(
         stage
         for stage in suffixes
-        if job_counts[stage] >= MIN_ARCHIVED_JOBS
-        and byte_counts[stage] < job_counts[stage] * MAX_ARCHIVED_BYTES_PER_JOB
+        if stage in long_names
+        or (
+            job_counts[stage] >= MIN_ARCHIVED_JOBS
+            and byte_counts[stage] < job_counts[stage] * MAX_ARCHIVED_BYTES_PER_JOB
+        )
     )
     return replace(
         settings, table_stages=table_stages, stage_outputs=suffixes, archived_stages=archived_stages

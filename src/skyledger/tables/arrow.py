@@ -31,6 +31,8 @@ _Annotations = dict[str, dict[str, str]]  # By column name, then by one of COLUM
 def read_parquet(path: Path, request: Request) -> Table:
     with pq.ParquetFile(path, page_checksum_verification=True) as file:
         stored_names, metadata = file.schema_arrow.names, file.metadata.metadata or {}
+        if request.sample_row_count:
+            return Table(path, stored_names, _sample_text_columns(file, request.sample_row_count))
         is_serialized = _has_serialized_columns(stored_names, metadata)
         data = file.read(None if is_serialized or request.read_all else request.select_names(stored_names))
     is_rewritten = metadata.pop(b"ARROW:schema", None) is not None  # A leaf has no such key.
@@ -43,6 +45,13 @@ def read_parquet(path: Path, request: Request) -> Table:
         names = [name for name in names if not UNNAMED_INDEX.fullmatch(name)]
         columns = [column for column in columns if not UNNAMED_INDEX.fullmatch(column.name)]
     return Table(path, names, [column for column in columns if request.select_names([column.name])])
+
+
+def _sample_text_columns(file: pq.ParquetFile, row_count: int) -> list[Column]:
+    paths = {item.path for item in file.schema if item.physical_type.endswith("BYTE_ARRAY")}
+    names = [name for name in file.schema_arrow.names if name in paths]
+    batch = next(file.iter_batches(row_count, columns=names), None) if names else None
+    return [] if batch is None else list(map(Column, batch.schema.names, batch.columns))
 
 
 def attach_column_metadata(table: pa.Table) -> pa.Table:

@@ -69,6 +69,7 @@ class Request:
     extra_names: re.Pattern[str] | None = None  # Matches more normalized names to read.
     requires_known_names: bool = True  # Otherwise those may be absent, or values, and identify nothing.
     declared_names: frozenset[str] = frozenset()  # All of an output's columns, if its stage declares them.
+    sample_row_count: int = 0  # If set, read only these first rows, of all columns that may hold text.
 
     def with_known_names(self, names: Iterable[str]) -> "Request":
         return replace(self, known_names=frozenset(map(normalize_name, names)) - {""})

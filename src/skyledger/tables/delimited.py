@@ -28,6 +28,9 @@ def read_delimited_text(path: Path, request: Request) -> Table:
         header = (
             find_output_header(list(lines), request) if request.is_output else find_header(lines, request)
         )
+        if request.sample_row_count:
+            file.seek(0)
+            return _sample_lines(path, header, file, request.sample_row_count)
         # Without required names, the header's own identify another header further down.
         row_request = request if request.requires_known_names else request.with_known_names(header.names)
         is_large = path.stat().st_size >= MIN_VECTORIZED_BYTES
@@ -42,6 +45,17 @@ def read_delimited_text(path: Path, request: Request) -> Table:
     if b"." in contents and not check_decimal_marks(table.columns, request):
         return table
     return replace(table, columns=[replace(column, allows_decimal_comma=True) for column in table.columns])
+
+
+def _sample_lines(path: Path, header: Header, lines: Iterable[str], line_count: int) -> Table:
+    """Validate nothing, since a column that is otherwise unread may have any values."""
+    sample = itertools.islice(lines, header.line_number, header.line_number + line_count)
+    rows = [split_line(line, header.delimiter) for line in sample if not line.lstrip().startswith("#")]
+    columns = [
+        Column(name, [row[index] for row in rows if index < len(row)])
+        for index, name in enumerate(header.names)
+    ]
+    return Table(path, header.names, columns)
 
 
 def _read_plain_rows(path: Path, header: Header, request: Request) -> Table | None:

@@ -64,10 +64,18 @@ def read_table(
     *,
     read_all: bool = False,
     extra_names: re.Pattern[str] | None = None,
+    sample_row_count: int = 0,
 ) -> Table:
     """Read those of `column_names` and `extra_names` that a user's file has, or all. Raises `InputError`."""
     known_names = frozenset(map(normalize_name, column_names)) - {""}
-    request = Request(known_names, table_name, read_all, is_output=False, extra_names=extra_names)
+    request = Request(
+        known_names,
+        table_name,
+        read_all or sample_row_count > 0,
+        is_output=False,
+        extra_names=extra_names,
+        sample_row_count=sample_row_count,
+    )
     try:
         return read_requested_table(path, request)
     except TableChoiceError as error:
@@ -165,4 +173,6 @@ def _read_plain_file(path: Path, request: Request) -> Table:
 
     columns = read_columns(path, file_format, request)
     selected = [column for column in columns if request.select_names([column.name])]
+    if request.sample_row_count:
+        selected = [replace(column, data=column.data[: request.sample_row_count]) for column in selected]
     return Table(path, [column.name for column in columns], selected)

@@ -22,6 +22,9 @@ def read_sqlite(path: Path, request: Request) -> Table:
         table = request.choose_table(schemas, sufficient_match_count=math.inf)
         names = request.select_names(schemas[table])
         query = f"SELECT {', '.join(map(_quote_identifier, names))} FROM {_quote_identifier(table)}"
+        if request.sample_row_count:
+            query += f" LIMIT {request.sample_row_count}"
+            connection.text_factory = bytes  # A column that is otherwise unread may have any encoding.
         rows = connection.execute(query).fetchall() if names else []
     columns = [Column(name, [row[index] for row in rows]) for index, name in enumerate(names)]
     return Table(path, schemas[table], columns)

@@ -31,6 +31,7 @@ from skyledger.plan.tables.grouping import (
 )
 from skyledger.plan.tables.instrument import check_instrument, has_bare_pointings, identify_camera
 from skyledger.plan.tables.readability import parse_site_sets
+from skyledger.plan.tables.stage_keys import KeyedStages, check_bands, check_exposures
 from skyledger.plan.tables.statements import Layout, Limits, LinearWcs, Outline, Statement
 from skyledger.plan.tables.values import (
     convert_to_scalars,
@@ -81,8 +82,9 @@ def read_exposure_table(
     shares: Mapping[str, float],
     has_synthetic_pipeline: bool,
     input_margin_arcsec: float,
+    keyed_stages: KeyedStages,
 ) -> Survey:
-    table = selection.read_known_columns(path, config)
+    table, samples = selection.read_known_columns(path, config)
     if table.columns and not table.row_count:
         raise InputError(f"{path}: the table has no rows")
     columns = selection.choose_columns(
@@ -154,9 +156,13 @@ def read_exposure_table(
         )
     else:
         camera, exposures, kept_rows = _sort_images(table, columns["detector"], camera, rows, row_ids)
+    if keyed_stages.band and not is_synthetic:
+        check_bands(table, columns, config, keyed_stages.band)
+    if keyed_stages.exposure and not mosaic:
+        check_exposures(table, columns, config, exposures, keyed_stages.exposure)
     kept_columns = selection.read_kept_columns(table, config)
     if not mosaic:
-        _check_default_rotation(table, config, statements, layout, kept_columns)
+        _check_default_rotation(table, config, statements, layout, [*kept_columns, *samples])
     margin_arcsec = coverage.find_required_margin(table, statements, layout, input_margin_arcsec)
     camera = replace(camera, margin=math.radians(margin_arcsec / 3600))
 

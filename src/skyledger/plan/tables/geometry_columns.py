@@ -12,7 +12,7 @@ import numpy as np
 from skyledger.config.campaign import ExposuresConfig
 from skyledger.plan.arrays import FloatArray
 from skyledger.plan.sphere import compute_camera_axes, compute_unit_vectors, quantize_angles
-from skyledger.plan.tables.regions import Disc, is_region, parse_region
+from skyledger.plan.tables.regions import Disc, is_named_shape, is_region, parse_region
 from skyledger.plan.tables.statements import (
     Diameter,
     Limits,
@@ -69,6 +69,8 @@ _RADIUS = rf"(fov|field)radius{_UNIT}"
 _PATTERNS = (_REGION, _COORDINATE, _SCALE, _DIAMETER, _RADIUS, *sum(_ARRAYS.values(), ()))
 GEOMETRY_NAME = re.compile("|".join(f"(?:{pattern})" for pattern in _PATTERNS))
 
+SCANNED_ROW_COUNT = 1000  # These first rows show whether a column has shapes.
+
 _MAX_PIXEL_DEG = 0.1  # A larger step is that of a matrix without a scale.
 
 
@@ -82,7 +84,7 @@ def read_statements(table: Table, config: ExposuresConfig) -> list[Statement]:
     columns = [
         column
         for column in table.columns
-        if GEOMETRY_NAME.fullmatch(name := normalize_name(column.name))
+        if (GEOMETRY_NAME.fullmatch(name := normalize_name(column.name)) or has_named_shapes(column))
         and name not in unchecked
         and _get_first_value(column) is not None
     ]
@@ -116,7 +118,14 @@ def _has_regions(column: Column) -> bool:
     """Under another name than ObsCore's, a column such as `region` may hold labels."""
     name = normalize_name(column.name)
     is_candidate = re.fullmatch(_REGION, name) and not re.fullmatch(_COORDINATE, name)
-    return name == "sregion" or bool(is_candidate and any(map(is_region, column.values[:1000])))
+    has_shapes = is_candidate and any(map(is_region, column.values[:SCANNED_ROW_COUNT]))
+    return name == "sregion" or bool(has_shapes) or has_named_shapes(column)
+
+
+def has_named_shapes(column: Column) -> bool:
+    """Return whether the column has values such as "POLYGON ICRS ...", which count under any name."""
+    texts = (value for value in column.values[:SCANNED_ROW_COUNT] if isinstance(value, str | bytes))
+    return any(is_named_shape(clean_value(text) or "") for text in texts)
 
 
 def read_region(table: Table, column: Column, *, may_rotate_box: bool = False) -> Outline:

@@ -21,6 +21,7 @@ _IGNORED_WORDS = frozenset(
 _FIRST_WORDS = _SHAPES | _IGNORED_WORDS | {"ellipse", "convex", "difference", "not", "moc", "galactic", "fk4"}
 _FIRST_WORDS |= {"multipolygon", "convexpolygon"}  # WKT, and Rubin's sphgeom.
 _MOC = re.compile(r"\d\d?/\s*\d+[-, ][-\d,/\s]+")
+_AREA_WORD = re.compile(r"(?i)polygon|circle|box|ellipse")
 _RANGE_STEPS = 8
 
 
@@ -33,6 +34,13 @@ def is_region(value: Any) -> bool:
     return len(tokens) - len(words) >= 3 and (
         words[0] in _FIRST_WORDS if words else _is_dali_shape(str(value))
     )
+
+
+def is_named_shape(text: str) -> bool:
+    """Return whether `text` has an area's name and its numbers, and no word of a comment."""
+    if not (_AREA_WORD.search(text) and is_region(text)):
+        return False
+    return all(word in _FIRST_WORDS for _, word in _TOKEN.findall(text.lower()) if word)
 
 
 def _is_dali_shape(text: str) -> bool:

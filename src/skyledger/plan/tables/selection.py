@@ -1,14 +1,14 @@
 """Decides which column of an exposure table has which meaning, and which columns jobs can read."""
 
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from skyledger.config.campaign import ExposuresConfig
 from skyledger.plan.camera import Camera
-from skyledger.plan.tables.geometry_columns import GEOMETRY_NAME
+from skyledger.plan.tables.geometry_columns import GEOMETRY_NAME, SCANNED_ROW_COUNT, has_named_shapes
 from skyledger.plan.tables.grouping import varies_within_exposure
 from skyledger.system.errors import InputError
 from skyledger.tables.columns import Column, Table, clean_value, normalize_name
@@ -69,8 +69,17 @@ _SCANNED_VALUE_COUNT = 100
 _REQUIRED_KEYS = ("id", "ra", "dec")
 
 
-def read_known_columns(path: Path, config: ExposuresConfig) -> Table:
-    return read_table(path, _list_known_names(config), config.table, extra_names=GEOMETRY_NAME)
+def read_known_columns(path: Path, config: ExposuresConfig) -> tuple[Table, Sequence[Column]]:
+    """Return the columns that a name or a shape identifies, and the first values of those with other text."""
+    names = _list_known_names(config)
+    table = read_table(path, names, config.table, extra_names=GEOMETRY_NAME)
+    if len(table.columns) == len(table.names):
+        return table, ()
+    columns = read_table(path, names, config.table, sample_row_count=SCANNED_ROW_COUNT).columns
+    samples = [column for column in columns if not table.find_columns([column.name])]
+    if shape_names := [column.name for column in samples if has_named_shapes(column)]:
+        table = read_table(path, [*names, *shape_names], config.table, extra_names=GEOMETRY_NAME)
+    return table, samples
 
 
 def choose_column(table: Table, key: str, config: ExposuresConfig) -> Column | None:

@@ -3,7 +3,6 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
-from urllib.parse import quote
 
 import msgspec
 import numpy as np
@@ -15,6 +14,7 @@ from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
 from skyledger.formats.flat_tables import JobKey
 from skyledger.formats.rows_header import Records
 from skyledger.plan.arrays import BoolArray, IntArray
+from skyledger.plan.output_paths import format_key_name
 from skyledger.release import hats
 from skyledger.release.collection.flat import FlatTable
 from skyledger.release.collection.partitions import CellList, choose_margin_cells, choose_partitions
@@ -78,7 +78,7 @@ class CollectionSettings(StoredMap, frozen=True):
         if not self.table_stages:
             return self.format_output_path(name, int(key["patch"]))
         parts = [
-            f"{column}={quote(str(key[column]), safe='')}"
+            format_key_name(column, key[column])
             for column in stage.dimension.key_columns
             if column != "patch"
         ]

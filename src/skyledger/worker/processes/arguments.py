@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from skyledger.config.command import expand_placeholders, list_placeholders
+from skyledger.config.command import expand_placeholders, list_input_files, list_placeholders
 from skyledger.pipeline import JobInput, PatchJob
 from skyledger.pipeline.external import MissingValueError, get_job_value
 from skyledger.pipeline.inputs import InputSequence
@@ -98,11 +98,14 @@ class ArgumentBuilder:
         """All of the stage's `inputs` get files, since a program may find one file by another's name."""
         config, paths = self._stage.config, {}
         inputs: Any = self._job.inputs
-        for name in config.inputs:
-            source, _, output = name.rpartition(".")  # The shorthand names no source.
+        try:
+            files = list_input_files(config.inputs, config.file_names)
+        except ValueError as error:  # An earlier release accepted the pipeline.
+            raise ProcessError(str(error)) from error
+        for name, (source, file_name) in files.items():
             directory = self._directory / "inputs" / source
             directory.mkdir(parents=True, exist_ok=True)
-            items, file_name = inputs[name] if source else inputs, config.file_names.get(name, output)
+            items, output = inputs[name] if source else inputs, name.rpartition(".")[2]
             paths[name] = [f"{directory}/{index:06d}-{file_name}" for index in range(len(items))]
             for item, path in zip(items, paths[name], strict=True):
                 item.stage_file(output, Path(path))
