@@ -339,7 +339,6 @@ def test_angle_of_the_instrument_or_of_north_is_refused(load_rows, name):
         {"details": build_wcs(40).to_header_string()},
         {"details": json.dumps(dict(build_wcs(40).to_header()))},
         {"area": json.dumps({"type": "Polygon", "coordinates": [list_corners(build_wcs(40)).tolist()]})},
-        {"area": format_polygon(list_corners(build_wcs(40)))},
     ],
 )
 def test_geometry_that_is_not_parsed_needs_a_stated_rotation(load_rows, row):
@@ -355,3 +354,9 @@ def test_limits_near_a_pole_need_a_stated_rotation(load_rows, dec):
     with pytest.raises(InputError, match=r"RACMIN.*set exposures\.columns\.rotation"):
         load_rows([row])
     assert convert_to_degrees(load_rows([row | {"rotation": 90}]).exposures.rotation) == pytest.approx([90])
+
+
+@pytest.mark.parametrize("columns", [{}, {"rotation": ""}])
+def test_polygon_under_any_name_is_compared_with_the_detector(load_rows, columns):
+    with pytest.raises(InputError, match=r"by area, the image reaches 284 arcseconds beyond"):
+        load_rows([{"area": format_polygon(list_corners(build_wcs(40)))}], **columns)
