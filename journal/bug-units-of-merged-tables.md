@@ -15,3 +15,6 @@ For a job that opens a leaf with `pyarrow.parquet.read_table`, the worker cannot
 Such a table now has the units that its fields show, which are none.
 
 **Tests.** `tests/pipeline/test_units.py`, `test_flat_table_has_exactly_the_units_of_its_jobs` and `test_other_writer_must_store_the_same_units`.
+
+**Reuse.** A successor reruns an earlier release's gathering stages, whatever it waives. Unless `reuse_versions` accepts them, it also reruns exposure and survey stages with tables, and stages that both read and return a table.
+Rerunning every stage with a table would have repeated a survey's first stage for faults that need an unusual first row.

@@ -7,6 +7,8 @@ from skyledger.software.own_changes import find_changed_own_file
 from skyledger.software.records import UNOBSERVED_KEY, Record
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.reuse import Origin, ReuseSpec
+from tests.plan.stage_plans import build_stage_plan
+from tests.release.stage_campaigns import STAGES
 from tests.simulation.graphs import CHAIN
 
 STAGE = StageSpec(("image",), function="stages:run", code_digest="a")
@@ -102,3 +104,21 @@ def test_record_is_compared_with_the_submitted_files(current, observed_change, u
     for record, name in ((observed, observed_change), (Record({UNOBSERVED_KEY: ""}), unobserved_change)):
         changed = find_changed_own_file(record, encode_files(read="a", other="a"), encode_files(**current))
         assert changed == (name and f"{{pipeline}}/{name}")
+
+
+def test_tables_that_an_earlier_build_may_have_guessed_are_not_reused():
+    def list_rerun_stages(earlier_version, version, waived_stages=(), stages=STAGES):
+        pipeline = replace(build_stage_plan(stages).pipeline, code_digest_version=version)
+        origin = Origin("dr1", replace(pipeline, code_digest_version=earlier_version), waived_stages)
+        reuse = ReuseSpec((), ())
+        return {
+            name
+            for name in pipeline.stages
+            if "table encoding" in reuse.list_differences(pipeline, origin, name)
+        }
+
+    gathering_stages = {"calibrate_tables", "coadd_tables"}
+    assert list_rerun_stages(5, 6) == gathering_stages | {"summarize", "fit", "force"}
+    assert list_rerun_stages(5, 6, tuple(build_stage_plan(STAGES).pipeline.stages)) == gathering_stages
+    assert "measure" in list_rerun_stages(5, 6, stages=STAGES.replace('["coadd.image"]', '["coadd.peaks"]'))
+    assert list_rerun_stages(6, 6) == list_rerun_stages(5, 5) == set()  # An earlier release still verifies.

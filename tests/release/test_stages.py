@@ -1,6 +1,7 @@
 """A release of a graph with stages of every dimension."""
 
 import asyncio
+import contextlib
 import dataclasses
 import hashlib
 import json
@@ -17,10 +18,12 @@ from msgspec.structs import replace
 from skyledger.formats.manifest import HEADER_KEY
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import decode_plan
-from skyledger.protocol.release import CandidateSelection, trim_records
+from skyledger.protocol.release import CandidateSelection, LeafIndex, SchemaSample, trim_records
+from skyledger.protocol.software import Waivers
 from skyledger.release import building
 from skyledger.release.environments import scan_uses
 from skyledger.release.export import export_release
+from skyledger.release.publish import publish_release
 from skyledger.release.trace.directory import open_tracer
 from skyledger.release.trace.source import Page
 from skyledger.release.verify import verify_release
@@ -326,3 +329,22 @@ def test_sources_outside_the_cone_are_counted(tmp_path, monkeypatch):
     for exposure_id in plan.exposures.ids.tolist():
         trace = asyncio.run(open_tracer(directory).trace_exposure(exposure_id, None, Page()))
         assert {job.state for job in trace.list_jobs()} == {"accepted"}
+
+
+@pytest.mark.parametrize("code_digest_version", [5, 6])
+def test_ids_that_an_earlier_build_did_not_check_are_not_widened(
+    stage_campaign, monkeypatch, code_digest_version
+):
+    async def add_id_columns(*arguments):
+        indexes = await index_tables(*arguments)
+        schemas = (pa.schema({"object_id": name}).serialize().to_pybytes() for name in ("int64", "float64"))
+        indexes["visit"] = [LeafIndex(b"", [SchemaSample(schema, 0) for schema in schemas], False)]
+        return indexes
+
+    index_tables, campaign = building.index_tables, stage_campaign.copy_campaign()
+    monkeypatch.setattr(building, "index_tables", add_id_columns)
+    pipeline = replace(campaign.spec.pipeline, code_digest_version=code_digest_version)
+    campaign.spec = replace(campaign.spec, pipeline=pipeline)
+    refusal = pytest.raises(ReleaseRefusedError, match=r"object_id: double.*integers beyond")
+    with refusal if code_digest_version == 5 else contextlib.nullcontext():
+        asyncio.run(publish_release(campaign, waivers=Waivers(allows_unobserved=True)))

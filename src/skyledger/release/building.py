@@ -172,6 +172,8 @@ async def build_catalog_documents(
     pipeline, table_stages = records.spec.pipeline, records.spec.pipeline.list_table_stages()
     indexes = await index_tables(stores, records, request.stale_sites)
     flat_tables = tuple(name for name, stage in table_stages.items() if pipeline.is_flat_table(stage, name))
+    origins = [origin.pipeline for origin in records.spec.reuse.origins] if records.spec.reuse else []
+    has_unchecked_ids = not all(item.has_checked_tables for item in (*records.list_pipelines(), *origins))
 
     def encode_documents() -> dict[str, bytes]:
         documents, converted_tables = {}, []
@@ -181,7 +183,9 @@ async def build_catalog_documents(
                     stage, is_flat = table_stages[name], name in flat_tables
                     stage_key = "patch" if pipeline.is_shorthand else f"stages.{stage.gathers or stage.name}"
                     samples = [sample for part in parts for sample in part.schemas]
-                    schema, is_converted = choose_schema(name, samples, stage_key, is_flat=is_flat)
+                    schema, is_converted = choose_schema(
+                        name, samples, stage_key, is_flat=is_flat, has_unchecked_ids=has_unchecked_ids
+                    )
                     if not is_flat and (is_converted or any(part.has_earlier_encoding for part in parts)):
                         converted_tables.append(name)
                     schema_path, leaves_path = format_index_paths(name)

@@ -225,6 +225,11 @@ class PipelineSpec(StoredMap, frozen=True):
         return self.code_digest_version >= 5
 
     @property
+    def has_checked_tables(self) -> bool:
+        """False for a graph that an earlier build submitted, which guessed tables' units and layout."""
+        return self.code_digest_version >= 6 or self.is_shorthand
+
+    @property
     def stages(self) -> dict[str, StageSpec]:
         """By name, in the order of `stage_table`."""
         return {

@@ -204,6 +204,8 @@ def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageN
     has_leaves = earlier.get_stage(stage).has_catalog and "catalog" in earlier.stages[stage].outputs
     if has_leaves and not _is_split(earlier) and stage not in origin.waived_stages:
         differences.append("catalog encoding")
+    if pipeline.has_checked_tables and _may_have_guessed_tables(origin, stage):
+        differences.append("table encoding")
     if pipeline.code_digest and pipeline.code_digest == earlier.code_digest and not _is_split(earlier):
         return differences
     if not (stage in origin.waived_stages or has_same_code(pipeline, earlier, stage)):
@@ -224,6 +226,23 @@ def _list_code_differences(pipeline: PipelineSpec, origin: Origin, stage: StageN
     ):
         differences.append(f"script {min(names)}")
     return differences
+
+
+def _may_have_guessed_tables(origin: Origin, stage: StageName) -> bool:
+    """Return whether an earlier build may have mixed the stage's units, or misread its table's text."""
+    pipeline, spec = origin.pipeline, origin.pipeline.stages[stage]
+    if pipeline.has_checked_tables or spec.is_synthetic:
+        return False
+    if spec.is_gathering or stage in origin.waived_stages:
+        return spec.is_gathering  # Only a comparison of its inputs shows that their units agree.
+    role, has_table = pipeline.get_stage(stage), not set(spec.tables).isdisjoint(spec.returned_outputs)
+    if has_table and role.dimension in (Dimension.EXPOSURE, Dimension.SURVEY):
+        return True  # No position identified its header.
+    # A replaced column inherited the unit of an input's.
+    return (has_table or role.has_catalog) and any(
+        item.output in ("catalog", *pipeline.stages[item.stage].tables)
+        for item in pipeline.list_inputs(stage)
+    )
 
 
 def has_same_code(first: PipelineSpec, second: PipelineSpec, stage: StageName) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import pyarrow as pa
 
-from skyledger.formats.catalog import CATALOG_OUTPUT, format_schema
+from skyledger.formats.catalog import ADDED_COLUMNS, CATALOG_OUTPUT, format_schema
 from skyledger.formats.catalog_schema import format_compatible_schema, unify_schemas
 from skyledger.formats.numeric_types import has_untyped_item
 from skyledger.formats.table_leaves import unify_leaf_schemas
@@ -15,14 +15,24 @@ from skyledger.system.errors import ReleaseRefusedError
 
 
 def choose_schema(
-    table: str, samples: Sequence[SchemaSample], stage_key: str = "patch", *, is_flat: bool = False
+    table: str,
+    samples: Sequence[SchemaSample],
+    stage_key: str = "patch",
+    *,
+    is_flat: bool = False,
+    has_unchecked_ids: bool = False,
 ) -> tuple[pa.Schema, bool]:
-    """Return the table's schema, and whether any leaf has another. `stage_key` is below `pipeline`."""
+    """Return the table's schema, and whether any leaf has another. `stage_key` is below `pipeline`.
+
+    With `has_unchecked_ids`, the samples may not report large integers under the names of `ADDED_COLUMNS`.
+    """
     distinct: dict[str, tuple[int, pa.Schema]] = {}
     large_columns: dict[str, int] = {}
     for sample in sorted(samples, key=lambda sample: sample.patch):
         schema = pa.ipc.read_schema(pa.py_buffer(sample.schema))
         large_columns |= {name.decode(): int(patch) for name, patch in (schema.metadata or {}).items()}
+        if has_unchecked_ids:
+            large_columns |= {name: sample.patch for name in ADDED_COLUMNS if name in schema.names}
         distinct.setdefault(format_schema(schema), (sample.patch, schema))
     # Workers convert the catalog's leaves, so any other difference is a defect.
     if table == CATALOG_OUTPUT and not _are_compatible([schema for _, schema in distinct.values()]):
