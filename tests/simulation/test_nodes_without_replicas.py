@@ -16,6 +16,7 @@ from skyledger.protocol.operator import PREVIEW_FENCE
 from skyledger.system.version import get_max_cluster_version
 from tests.simulation.cluster import CAMPAIGN, run_cluster
 from tests.simulation.settings import FURTHER_SITES, LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.test_operations import drain_site
 from tests.simulation.test_resizing import build_settings, grow_registry
 
 pytestmark = pytest.mark.slow
@@ -102,5 +103,25 @@ def test_restored_site_rejoins_without_one_of_its_initial_nodes():
         for host in hosts[1:]:
             host.start()
         await cluster.wait_for_acceptance()
+
+    run_cluster(run_script, build_settings())
+
+
+def test_drain_waits_while_another_site_works_without_its_vote():
+    async def run_script(cluster):
+        (hosts,) = await start_grown_sites(cluster, [WESTHAVEN])
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+        for host in hosts[:2]:
+            host.kill()
+        await cluster.operators[LYRA].commit_action(None, control.DrainSite(LYRA))
+        await asyncio.sleep(20)
+        (blocker,) = (await cluster.operators[LYRA].get_status()).sites[LYRA].drain_blockers
+        assert "has no vote in the ledger without westhaven-registry-0, westhaven-registry-1" in blocker
+        hosts[0].start()
+        await drain_site(cluster, LYRA)
+        cluster.destroy_site(LYRA)
+        await asyncio.sleep(8)
+        assert not (await cluster.operators[NORTHMOOR].get_status()).stale
 
     run_cluster(run_script, build_settings())

@@ -67,6 +67,9 @@ def describe_drain_blockers(ledger: Ledger, site: str, reports: Reports, sites: 
         for source, target in itertools.permutations(list_available_sites(voters), 2):
             if reports[source].report.routes.get(target) != "direct":
                 yield f"{source} has no direct link to {target}, and the ledger needs two connected sites"
+        for other in list_available_sites(voters):
+            if nodes := ", ".join(reports[other].report.awaited_ledger_nodes):
+                yield f"{other} has no vote in the ledger without {nodes}, and the ledger needs two sites"
         for other in sorted(voters.keys() - {site, *list_available_sites(sites)}):
             yield f"{other} is out of service, and the ledger needs two sites"
 

@@ -122,6 +122,7 @@ class SiteReport(Message, frozen=True):
     own_file_uses: tuple[SoftwareUse, ...] = ()  # Their records show the site's copy of the pipeline's files.
 
     is_voter: bool = True
+    awaited_ledger_nodes: tuple[str, ...] = ()  # Without some of these own nodes, the site has no vote.
     incarnation: int = 0  # Until the site has reported, that of the cluster file.
     started_stages: tuple[str, ...] = ()
     # A whole report for each further open campaign, whose `capacity` is that campaign's part of the site.

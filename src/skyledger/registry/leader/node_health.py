@@ -8,6 +8,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.expiry import RENEWAL_REMEDY
 from skyledger.protocol.operator import GET_NODE_STATUS, FollowerLags, NodeStatus
 from skyledger.protocol.problems import Problem, ProblemKind
+from skyledger.raft.quorum import Membership, Status
 from skyledger.registry.leader.context import LeaderContext, attempt_step
 from skyledger.registry.leader.dispatch import Dispatcher
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
@@ -50,6 +51,18 @@ class NodeHealthMonitor:
             for name, group in status.get_groups().items()
             if group.follower_lags and (group is status.ledger or nodes[node].site == self._context.site)
         }
+
+    def list_awaited_ledger_nodes(self) -> list[str]:
+        """Return the site's members of the ledger that do not vote, unless the others are a site's quorum."""
+        site = self._context.site
+        if (members := self._context.cluster.ledger_members.get(site)) is None:
+            return []
+        voters = {
+            node: Status.VOTER
+            for node, status in self._statuses.items()
+            if status.ledger and status.ledger.is_voter and not status.disk_failure
+        }
+        return Membership({site: members}).list_awaited_nodes(voters)
 
     async def _record_front_ends(self) -> float:
         stores = self._dispatcher.list_front_end_stores().union(self._stores.list_down_stores())

@@ -162,6 +162,7 @@ class Reporter:
             unconfirmed_blocks=self._auditor.serialize_unconfirmed_blocks(),
             drain_return_counts=self._auditor.drain_return_counts,
             follower_lags=self._node_health.get_follower_lags(),
+            awaited_ledger_nodes=tuple(self._node_health.list_awaited_ledger_nodes()),
             ledger_age_s=self._link.age_s,
             has_store_route=self._store_routes.has_route,
         )
