@@ -5,6 +5,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from skyledger.pipeline.columns import PackedColumn
 from skyledger.pipeline.inputs import BatchInputs, InputCopies, InputTable, SourceInputs
 
 
@@ -28,3 +29,11 @@ def test_copies_of_a_pool_that_forks_before_any_access_are_removed_with_the_batc
     assert forked_inputs[0]["image.image"][0].get_path().exists()
     inputs.remove_copies(np.arange(1))
     assert not any(tmp_path.iterdir())
+
+
+def test_removed_file_is_created_again(tmp_path):
+    column = PackedColumn(bytearray(b"pixels"), np.array([0, 6]), np.arange(1))
+    copies = InputCopies(str(tmp_path))
+    copies.get_path(column, 0).unlink()
+    assert (path := copies.get_path(column, 0)).read_bytes() == b"pixels"
+    assert copies.get_path(column, 0) == path

@@ -127,6 +127,8 @@ def test_batch_returns_numpy_arrow_and_error_columns(create_site):
     [
         (None, "returned NoneType"),
         ({"image": b"x", "mask": [b""]}, "column 'image' is bytes"),
+        ({"image": np.array([b"x"]), "mask": [b""]}, "dtype |S1, which pads"),
+        ({"image": np.array(["x"]), "mask": [b""]}, "dtype <U1, which pads"),
         ({"image": [], "mask": []}, "column 'image' has 0 rows; expected 1"),
         (BatchResult({}, indexes=[]), "no result for this job"),
         (BatchResult({}, indexes=[-1]), "indexes must be distinct"),

@@ -11,9 +11,9 @@ import stat
 import struct
 import weakref
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar, NoReturn
 
 import numpy as np
 import pyarrow as pa
@@ -25,11 +25,24 @@ MAX_WRITE_BYTES = 16 << 20
 COMPARISON_BYTES = 256 << 10
 SPARE_SUFFIX = ".spare"
 ROW_REQUEST = struct.Struct("Q")
+FETCH_NUMBER = np.dtype(np.uint32)
 VERIFIED_MARKER = b"\x01"  # Follows a streamed value that has matched its SHA-256.
 
 
 class InputUnavailableError(Exception):
-    """A streamed input could not be read. The worker discards the attempt, even if the job catches this."""
+    """An input was freed, or could not be streamed. The worker discards the attempt, even if it is caught.
+
+    A thread can outlive its job, and leave the error or a substitute for the input in a module's cache.
+    So a process whose jobs share modules sets `on_error`, and discards its other attempts too.
+    """
+
+    on_error: ClassVar[Callable[[], None] | None] = None
+
+
+def _raise_unavailable(message: str = "the worker has freed this input, or its file was removed") -> NoReturn:
+    if InputUnavailableError.on_error:
+        InputUnavailableError.on_error()
+    raise InputUnavailableError(message)
 
 
 class Spool:
@@ -79,7 +92,11 @@ class InputColumn(ABC):
 
 
 class PackedColumn(InputColumn):
-    """Image `i` has value `value_indexes[i]` of those that `offsets` delimit."""
+    """Image `i` has value `value_indexes[i]` of those that `offsets` delimit.
+
+    An evicted value of a spool reads as zeros. So the spool ends with the *fetch number* of each value, which
+    is 0 from before its eviction until it is complete again. A copy is valid if that was constant and not 0.
+    """
 
     def __init__(self, data: bytearray | Spool, offsets: IntArray, value_indexes: IntArray) -> None:
         self._data = data
@@ -88,26 +105,44 @@ class PackedColumn(InputColumn):
         self._buffer = data.mapping if isinstance(data, Spool) else data
         self._values = build_binary_array(self._buffer, offsets)
         self.sizes = np.diff(offsets)[value_indexes]
+        self._fetch_numbers = (
+            np.frombuffer(data.mapping, FETCH_NUMBER, len(offsets) - 1, locate_fetch_numbers(offsets))
+            if isinstance(data, Spool)
+            else np.ones(len(offsets) - 1, FETCH_NUMBER)
+        )
 
     def __reduce__(self) -> tuple[Any, ...]:
         return PackedColumn, (self._data, self._offsets, self._value_indexes)
 
     def read_value(self, image: int) -> bytes:
+        fetch_number = self._read_fetch_number(image)
         value = bytes(self._view_value(image))
+        if self._read_fetch_number(image) != fetch_number:
+            _raise_unavailable()
         self._release_pages()
         return value
 
     def copy_value(self, image: int, path: str | Path) -> None:
-        view = self._view_value(image)
+        fetch_number, view = self._read_fetch_number(image), self._view_value(image)
         with open(path, "wb") as file:
             for start in range(0, len(view), MAX_WRITE_BYTES):
                 file.write(view[start : start + MAX_WRITE_BYTES])
                 self._release_pages()
+        if self._fetch_numbers.item(self._value_indexes.item(image)) != fetch_number:
+            os.unlink(path)
+            _raise_unavailable()
 
     def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
-        values = self._values.take(convert_to_arrow(self._value_indexes.take(images)))
+        fetch_numbers = self._fetch_numbers.take(indexes := self._value_indexes.take(images))
+        values = self._values.take(convert_to_arrow(indexes))
+        if not fetch_numbers.all() or (self._fetch_numbers.take(indexes) != fetch_numbers).any():
+            _raise_unavailable()
         self._release_pages()
         return values
+
+    def _read_fetch_number(self, image: int) -> int:
+        fetch_number: int = self._fetch_numbers.item(self._value_indexes.item(image))
+        return fetch_number or _raise_unavailable()
 
     def _view_value(self, image: int) -> memoryview:
         index = self._value_indexes.item(image)
@@ -116,6 +151,11 @@ class PackedColumn(InputColumn):
     def _release_pages(self) -> None:
         if isinstance(self._data, Spool):
             self._data.release_pages()
+
+
+def locate_fetch_numbers(offsets: IntArray) -> int:
+    """Return their offset in a spool. They share no page with a value, so that all pages can be freed."""
+    return -(-int(offsets[-1]) // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
 class FileColumn(InputColumn):
@@ -130,12 +170,13 @@ class FileColumn(InputColumn):
         self.file_numbers = np.full(len(sizes), -1)
 
     def read_value(self, image: int) -> bytes:
-        return self._get_path(image).read_bytes()
+        with self._check_file(image) as path:
+            return path.read_bytes()
 
     def read_values(self, images: IntArray) -> pa.LargeBinaryArray:
         offsets = np.append(0, self.sizes[images].cumsum())
         if len(images) == 1 and offsets[1]:
-            with self._get_path(images.item(0)).open("rb") as file:
+            with self._check_file(images.item(0)) as path, path.open("rb") as file:
                 return build_binary_array(
                     mmap.mmap(file.fileno(), offsets.item(1), access=mmap.ACCESS_READ), offsets
                 )
@@ -143,7 +184,8 @@ class FileColumn(InputColumn):
         return build_binary_array(b"".join(values), np.cumsum([0, *map(len, values)]))
 
     def copy_value(self, image: int, path: str | Path) -> None:
-        shutil.copyfile(self._get_path(image), path)
+        with self._check_file(image) as original:
+            shutil.copyfile(original, path)
 
     def create_copy(self, image: int, path: Path) -> None:
         original = self._get_path(image)
@@ -159,6 +201,15 @@ class FileColumn(InputColumn):
         # ext4 writes a file to disk when its rename replaces another file.
         if stat.S_ISREG(path.lstat().st_mode) and not spare_path.exists():
             path.rename(spare_path)
+
+    @contextlib.contextmanager
+    def _check_file(self, image: int) -> Iterator[Path]:
+        try:
+            yield (path := self._get_path(image))
+        except FileNotFoundError as error:
+            if error.filename == str(path):
+                _raise_unavailable()
+            raise
 
     def _get_path(self, image: int) -> Path:
         return self._directory / str(self.file_numbers[image])
@@ -184,7 +235,10 @@ class StreamedColumn(InputColumn):
 
     def _receive_parts(self, image: int, max_part_bytes: int) -> Iterator[bytes]:
         remaining_bytes = self.sizes.item(image)
-        with socket.socket(socket.AF_UNIX) as connection:
+        with (
+            contextlib.suppress(FileNotFoundError, ConnectionError),
+            socket.socket(socket.AF_UNIX) as connection,
+        ):
             connection.settimeout(None)  # The job may have set a default.
             connection.connect(self._socket_path)
             connection.sendall(ROW_REQUEST.pack(image))
@@ -192,8 +246,9 @@ class StreamedColumn(InputColumn):
                 while remaining_bytes and (part := stream.read(min(remaining_bytes, max_part_bytes))):
                     remaining_bytes -= len(part)
                     yield part
-                if remaining_bytes or stream.read(len(VERIFIED_MARKER)) != VERIFIED_MARKER:
-                    raise InputUnavailableError("the worker could not fetch an input from the stores")
+                if not remaining_bytes and stream.read(len(VERIFIED_MARKER)) == VERIFIED_MARKER:
+                    return
+        _raise_unavailable("the worker could not fetch an input from the stores")
 
 
 def _is_private_copy(path: Path, original: Path) -> bool:

@@ -56,7 +56,8 @@ class InputCopies:
     def get_path(self, column: InputColumn, image: int) -> Path:
         try:
             with self._lock:
-                if (column, image) not in self._paths:
+                known_path = self._paths.get((column, image))
+                if not (known_path and known_path.exists()):  # The job may have removed or renamed it.
                     self._directory = self._directory or self._choose_directory()
                     Path(self._directory).mkdir(0o700, exist_ok=True)
                     descriptor, path = tempfile.mkstemp(prefix="input-", dir=self._directory)

@@ -69,8 +69,8 @@ class SlotCall(ABC):
     async def run(self) -> list[IntArray]:
         """Pass results to `on_results`, and return the indexes of the jobs to run again, in groups.
 
-        Raises `InfrastructureError` or `OSError` for a fault of this worker, and
-        `OutOfMemoryError` if its pending jobs should get more memory. None of these uses an attempt.
+        Raises `InfrastructureError` or `OSError` for a fault of this worker, `InputUnavailableError`,
+        and `OutOfMemoryError` if its pending jobs should get more memory. None of these uses an attempt.
         """
 
     def list_pending_jobs(self) -> list[IntArray]:

@@ -182,6 +182,11 @@ class ResultConverter:
 def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:
     row_count = len(results.indexes)
     if isinstance(column, np.ndarray) and not column.dtype.hasobject:
+        if column.dtype.kind in "SU":
+            raise OutputError(
+                f"column {name!r} has dtype {column.dtype}, which pads each value to the longest; "
+                "return a list of bytes, or rows of uint8 for values of a fixed width"
+            )
         if column.nbytes <= MAX_OUTPUT_BYTES * row_count:
             return ByteColumn(column.tobytes(), _SIZE.pack(column.nbytes // row_count) * row_count)
     elif isinstance(column, pa.BinaryArray | pa.LargeBinaryArray | pa.FixedSizeBinaryArray):

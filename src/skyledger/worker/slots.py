@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, Protocol
 
+from skyledger.pipeline.columns import InputUnavailableError
 from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.resources import NO_RESOURCES, Resources, WorkerCapacity, count_job_slots
 from skyledger.software.records import Record
@@ -304,6 +305,8 @@ class SlotPool:
                 raise
             self.runner.refuse_in_worker(group, "cancelled its own task")
             return_jobs = partial(self._listener.enqueue_jobs, is_first=True)
+        except InputUnavailableError:
+            logger.warning("giving back jobs: their process has read an input that was freed or unavailable")
         except OutOfMemoryError:
             return_jobs = self._listener.request_memory
         except InfrastructureError as error:

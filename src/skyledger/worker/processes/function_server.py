@@ -2,7 +2,7 @@
 
 The worker first sends a `Setup`, and the child answers whether the import has had a subprocess. Each later
 message is a list of `Request`s or a `ReplyBatch`. Alternatively, the worker sends only an `Inspection`.
-A `SharedWorkspaceError` in place of a batch voids all running calls.
+A `SharedWorkspaceError` or an `InputUnavailableError` in place of a batch voids all running calls.
 """
 
 import asyncio
@@ -22,6 +22,7 @@ import numpy as np
 import numpy.random
 
 from skyledger.pipeline import ExcludeJob
+from skyledger.pipeline.columns import InputUnavailableError
 from skyledger.pipeline.inputs import InputCopies
 from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
@@ -174,6 +175,9 @@ class _Server(JobHooks):
         self._pid = os.getpid()
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._batcher = ReplyBatcher(self._send_replies)
+        self._has_unavailable_input = False
+        if not (setup.isolates_calls or setup.config.is_builtin):
+            InputUnavailableError.on_error = partial(setattr, self, "_has_unavailable_input", True)
 
     def run(self) -> None:
         """uvloop would set up an `io_uring`, which no tracer can observe."""
@@ -291,15 +295,17 @@ class _Server(JobHooks):
 
     async def _watch_workspace(self) -> None:
         while self._is_shared:
-            self._check_shared_workspace()
+            self._check_shared_state()
             await asyncio.sleep(WORKSPACE_CHECK_INTERVAL_S)
 
-    def _check_shared_workspace(self) -> None:
+    def _check_shared_state(self) -> None:
         if self._is_shared and not self._workspace.is_untouched():
             self._channel.send_message(SharedWorkspaceError())
+        elif self._has_unavailable_input:
+            self._channel.send_message(InputUnavailableError())
 
     def _send_replies(self, replies: list[Reply], resident_bytes: int = 0) -> None:
-        self._check_shared_workspace()
+        self._check_shared_state()
         cause = self._import_cause
         if self._forker and self._import_state.has_used_generator():
             cause = "a job drew from a random generator that the import has created or seeded"

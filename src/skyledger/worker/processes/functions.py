@@ -11,6 +11,7 @@ from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.pipeline.columns import InputUnavailableError
 from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, Pipeline
 from skyledger.plan.arrays import IntArray
@@ -47,6 +48,7 @@ MAX_LEAKED_BYTES = 512 << 20
 MAX_LEAKED_SHARE = 0.1  # A fraction of the process's memory limit, if there is one.
 MAX_REQUESTS_PER_WRITE = 32
 _NO_FACTS = Observation({})
+_VOIDING_ERRORS = SharedWorkspaceError, InputUnavailableError  # The child sends these.
 
 # Waits until outputs of the given size may be loaded, and counts them while they are.
 ReserveCapacity = Callable[[int], AbstractAsyncContextManager[object]]
@@ -141,7 +143,7 @@ class FunctionProcess:
     ) -> list[IntArray]:
         """Return and raise as `SlotCall.run`, and raise what `check_reply` raises.
 
-        Raises `ProcessError` if the process exits or times out, and `SharedWorkspaceError`.
+        Raises `ProcessError` if the process exits or times out, and one of `_VOIDING_ERRORS`.
         """
         assert self.is_open
         call_id, unfinished = next(self._call_ids), asyncio.Future[list[IntArray]]()
@@ -167,7 +169,7 @@ class FunctionProcess:
         async with limit, contextlib.AsyncExitStack() as stack:
             try:
                 await self._run_child(stack)
-            except* (ProcessError, InfrastructureError, SharedWorkspaceError, OSError) as errors:
+            except* (ProcessError, InfrastructureError, OSError, *_VOIDING_ERRORS) as errors:
                 self.is_open = False
                 for call in self._calls.values():
                     if not call.unfinished.done():
@@ -266,7 +268,7 @@ class FunctionProcess:
         timeout.restart(None)
         async with self._context.reserve_capacity(byte_count):
             check_output_size(byte_count)
-            if isinstance(batch := await channel.read_message(), SharedWorkspaceError):
+            if isinstance(batch := await channel.read_message(), _VOIDING_ERRORS):
                 raise batch
             sys.stderr.write(log := child.log.take_text())
             is_last_reply = not self.key.is_shared and batch.replies[-1].unfinished is not None

@@ -17,6 +17,7 @@ from functools import cache, partial
 from typing import Any
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
+from skyledger.pipeline.columns import InputUnavailableError
 from skyledger.pipeline.loader import FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import SYNTHETIC_MODULE
@@ -48,6 +49,7 @@ class LoopGuard:
     def __init__(self, *, is_enabled: bool) -> None:
         self._is_enabled = is_enabled and not has_child_variables()
         self._refused_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
+        self.voided_stages: set[tuple[str, str]] = set()  # No result of their running calls counts either.
         self._previous_directory: str | None = None
         self.encoding_limit = asyncio.Semaphore(MAX_CONCURRENT_ENCODINGS)
 
@@ -82,6 +84,7 @@ class InWorkerCall(FunctionCall):
         super().__init__(group, on_results)
         self._guard = guard
         self._is_refused = False
+        self._stage_id = group.pipeline.spec.version, group.batch.stage_name
 
     async def run(self) -> list[IntArray]:
         self._guard.restrict_process()
@@ -96,6 +99,11 @@ class InWorkerCall(FunctionCall):
     def refuse_call(self, reason: str) -> None:
         self._is_refused = True
         self._guard.refuse_stage(self.group, reason)
+
+    def void_stage(self) -> None:
+        if not self.group.stage.config.is_builtin:
+            self._guard.voided_stages.add(self._stage_id)
+            self.refuse_call("read an input that was freed")
 
     async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
         config = self.group.stage.config
@@ -114,7 +122,7 @@ class InWorkerCall(FunctionCall):
             self.refuse_call("excluded itself")
         if results.failures and self.group.stage.config.module_name != SYNTHETIC_MODULE:
             self.refuse_call("failed")
-        if self._is_refused:  # A job may have caught the `PermissionError`.
+        if self._is_refused or self._stage_id in self._guard.voided_stages:  # A job may catch the error.
             raise DiscardedCallError
         super()._emit_results(rows, results)
 
@@ -136,6 +144,11 @@ def _install_process_hooks() -> None:
         _check_event("Thread.start", ())  # Python 3.11 raises no audit event for it.
         start(thread)
 
+    def void_running_stage() -> None:
+        if call := _running_call.get():
+            call.void_stage()
+
+    InputUnavailableError.on_error = void_running_stage
     start = threading.Thread.start
     submit: Callable[..., Any] = ThreadPoolExecutor.submit
     threading.Thread.start = start_thread  # type: ignore[assignment]
