@@ -25,6 +25,13 @@ def list_encodings(path):
     }
 
 
+def test_data_pages_have_the_first_version(intact_release):
+    """A page's header starts with its type, as a Thrift integer."""
+    for path in filter(lambda path: pq.read_metadata(path).num_rows, intact_release.rglob("*.parquet")):
+        offset = pq.read_metadata(path).row_group(0).column(0).data_page_offset
+        assert path.read_bytes()[offset : offset + 2] == b"\x15\x00", path
+
+
 def test_manifest_has_no_empty_page(intact_release):
     """The uncompressed dictionary page of a column of only nulls has 0 bytes, which fastparquet misreads."""
     group = pq.read_metadata(min(intact_release.glob("provenance/images/*"))).row_group(0)

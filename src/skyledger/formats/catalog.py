@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import xxhash
 from numpy.typing import NDArray
 
-from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
+from skyledger.formats.columns import DATA_PAGE_VERSION, convert_to_arrow, convert_to_numpy
 from skyledger.formats.leaf_columns import convert_durations, is_large_table, take_rows, wrap_ra
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.healpix import compute_cells
@@ -206,6 +206,7 @@ def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
         use_dictionary=False,
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=[INDEX_COLUMN],
+        data_page_version=DATA_PAGE_VERSION,
         store_schema=False,
         write_batch_size=1 if is_large_table(table) else None,  # A page ends only between batches.
     ) as writer:

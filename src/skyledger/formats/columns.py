@@ -13,6 +13,8 @@ from numpy.typing import DTypeLike, NDArray
 
 from skyledger.plan.arrays import IntArray
 
+DATA_PAGE_VERSION = "1.0"  # fastparquet fails on lists and nullable booleans in pages of version 2.
+
 
 def convert_to_arrow(values: NDArray[Any], is_null: NDArray[np.bool_] | None = None) -> pa.Array:
     """Convert a column of numbers or of fixed-width byte strings."""

@@ -11,7 +11,13 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from skyledger.config.redaction import redact_credentials
-from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
+from skyledger.formats.columns import (
+    DATA_PAGE_VERSION,
+    convert_to_arrow,
+    convert_to_numpy,
+    encode_strings,
+    get_null_mask,
+)
 from skyledger.formats.digests import DIGEST_DTYPE
 from skyledger.formats.external import build_external_columns
 from skyledger.formats.manifest import HEADER_KEY, OUTCOMES, RECORDS_KEY, ManifestHeader, format_pack_column
@@ -235,6 +241,7 @@ def _write_parquet(
         use_dictionary=strings,
         compression=dict.fromkeys(numbers + strings, "zstd"),  # fastparquet fails on a page of 0 bytes.
         write_statistics=False,
+        data_page_version=DATA_PAGE_VERSION,
         store_schema=False,
     ) as writer:
         writer.write_table(table, row_group_size=ROW_GROUP_JOBS)

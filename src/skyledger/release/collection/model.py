@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_COLUMN, decode_table
-from skyledger.formats.columns import convert_to_arrow, convert_to_numpy
+from skyledger.formats.columns import DATA_PAGE_VERSION, convert_to_arrow, convert_to_numpy
 from skyledger.formats.flat_tables import JobKey
 from skyledger.formats.rows_header import Records
 from skyledger.plan.arrays import BoolArray, IntArray
@@ -216,7 +216,7 @@ def is_collection_document(path: str) -> bool:
 def encode_leaf_index(leaves: Records) -> bytes:
     sink = pa.BufferOutputStream()
     table = pa.table({name: convert_to_arrow(leaves[name]) for name in LEAF_DTYPE.names or ()})
-    pq.write_table(table, sink, use_dictionary=False, compression="zstd")
+    pq.write_table(table, sink, use_dictionary=False, compression="zstd", data_page_version=DATA_PAGE_VERSION)
     return bytes(sink.getvalue())
 
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from skyledger.formats.catalog import ADDED_COLUMNS
-from skyledger.formats.columns import convert_to_arrow
+from skyledger.formats.columns import DATA_PAGE_VERSION, convert_to_arrow
 from skyledger.formats.leaf_columns import remove_extension_types
 from skyledger.tables.arrow import get_column_metadata
 
@@ -44,6 +44,7 @@ def encode_table(
         column_encoding=None if is_plain else _choose_earlier_encodings(table.schema),
         compression="zstd",
         write_statistics=statistics_columns or True,
+        data_page_version=DATA_PAGE_VERSION,
         store_schema=stores_schema,
     ) as writer:
         for part in _combine_chunks(table):
