@@ -1,13 +1,18 @@
 """Open bugs of the catalog server."""
 
 import asyncio
+import json
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import requests
+from skyledger.plan.healpix import compute_centers
 from skyledger.release.serve.catalog import wrap_contents
 from skyledger.release.serve.leaves import ColumnWindow, LeafFile, LeafReader
+from tests.release.campaigns import PATCH_ORDER
+from tests.release.servers import serve_release
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
@@ -40,3 +45,12 @@ def test_row_of_an_earlier_leaf_of_spectra_is_read_within_the_memory_limit():
     finally:
         pa.set_memory_pool(default_pool)
     assert MEASURED_POOL.max_memory() <= MEMORY_BYTES
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Q3: /cone shows excluded sky as empty")
+def test_cone_on_an_excluded_patch_names_the_exclusion(table_release):
+    exclusions = map(json.loads, (table_release / "exclusions.jsonl").read_text().splitlines())
+    ra, dec = compute_centers(next(item["patch"] for item in exclusions if "patch" in item), PATCH_ORDER)
+    with serve_release(table_release) as url:
+        (response := requests.get(f"{url}/cone?RA={ra}&DEC={dec}&SR=0.01")).raise_for_status()
+    assert "bright star" in response.text
