@@ -4,6 +4,7 @@ from unittest.mock import AsyncMock, MagicMock
 from skyledger.protocol.storage import Availability
 from skyledger.registry.leader import auditing
 from skyledger.registry.replica_checks import RepairResult
+from skyledger.system.events import EventSource
 from tests.ledger.fixtures import BORDER, I0, I1, NORTHMOOR, build_seal
 from tests.registry.fixtures import SiteHarness
 from tests.store.harness import simulate_test
@@ -21,6 +22,7 @@ class AuditHarness:
         monitor = AsyncMock(
             get_contents_tokens=self.tokens.copy, list_unavailable_holders=list, count_unverified_files=dict
         )
+        monitor.file_missed = EventSource()
         monitor.wait_for_expired_admissions.return_value = set()
         self.auditor = auditing.Auditor(context, AsyncMock(repair_block=self._repair_block), monitor)
         self.auditor.start()

@@ -167,6 +167,24 @@ def test_file_deleted_from_site_storage_just_after_publication_is_restored(kind)
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("kind", [FileKind.DOCUMENT, FileKind.MANIFEST, FileKind.PUBLISHED])
+def test_file_deleted_from_site_storage_is_restored_once_a_read_has_missed_it(kind):
+    @simulate_cluster(storage_sites=(LYRA,), shares=ONLY_LYRA, **SMALL_CLUSTER)
+    async def run_test(cluster):
+        await publish_campaign(cluster)
+        await asyncio.sleep(3)
+        files = cluster.monitor.ledger.list_release_files(cluster.campaign)
+        (disk := cluster.filesystems[LYRA].disk).lose_file(
+            file := next(each for each in files if each.kind == kind)
+        )
+        await cluster.operators[LYRA].stores.read_ranges([(file, 0, 1)], sites=(WESTHAVEN, NORTHMOOR))
+        await cluster.wait_until(lambda: disk.has_intact_copy(file), "the file is restored")
+
+    with mock.patch.object(Auditor, "_check_site_storage", return_value=None):
+        run_test()
+
+
+@pytest.mark.slow
 @simulate_cluster(**SMALL_CLUSTER)
 async def test_ledger_lists_the_replicas_that_publication_has_made(cluster):
     await cluster.submit_campaign()

@@ -1,6 +1,7 @@
 """A stage with `repeats` adopts what its site has, and runs the rest again."""
 
 import asyncio
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -8,6 +9,8 @@ from msgspec.structs import replace
 from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.protocol.control import UpdatePipeline
+from skyledger.protocol.files import FileKind
+from skyledger.protocol.ledger import DropRepeatedPacks
 from skyledger.protocol.records import MoveReason
 from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.graphs import DETECTOR, PATCH, REPEATS, Graph, GraphStage
@@ -19,6 +22,7 @@ pytestmark = pytest.mark.slow
 
 SLOW_FIT = {"job_seconds": 0.1, "stage_seconds": {"fit": 3.0}}
 NO_INTERMEDIATES = Policy(keep_intermediates=False)
+APPROVED_FIT = REPEATS.replace_stage("fit", needs_approval=True)
 ONLY_PIXELS = Graph(
     (
         GraphStage("calibrate", DETECTOR, (), ("image",)),
@@ -89,6 +93,69 @@ def test_rebalancing_the_first_phase_moves_the_second_instance_and_its_readers()
     assert cluster.pipeline.count_starts("pixels") == 0
     for block in graph.stage_blocks["pixels"]:
         assert len(graph.readers[block]) > 1 or records[graph.readers[block][0]].owner == records[block].owner
+
+
+def count_drops(cluster: SimulatedCluster) -> int:
+    return sum(isinstance(item.command, DropRepeatedPacks) for item, _ in cluster.monitor.ledger.decisions)
+
+
+def test_kept_packs_survive_the_replacement_of_each_disk_in_turn() -> None:
+    async def replace_disks(cluster: SimulatedCluster) -> None:
+        await cluster.wait_for_stage("fit")
+        stores, files = cluster.list_hosts(LYRA, Role.STORE), cluster.monitor.files
+        blocks = cluster.plan.graph.stage_blocks["calibrate"]
+        manifests = (cluster.campaign.records[block].seal.manifest for block in blocks)
+        packs = [
+            pack for item in manifests for pack in files.list_packs(item) if pack.kind != FileKind.DOCUMENT
+        ]
+        for store in stores:
+            store.wipe_disk()
+            store.start()
+            await asyncio.sleep(8)
+            assert {files.count_intact_copies(pack)[LYRA] for pack in packs} <= {2, 3}
+
+    cluster = run_graph(APPROVED_FIT, 3, replace_disks, shares=ONLY_LYRA, policy=NO_INTERMEDIATES)
+    assert cluster.pipeline.count_starts("pixels") == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_fault_drops_kept_packs_while_two_stores_have_space(seed: int) -> None:
+    async def inject_faults(cluster: SimulatedCluster) -> None:
+        random, stores = Random(seed), cluster.list_hosts(LYRA, Role.STORE)
+        await cluster.wait_for_stage("calibrate")
+        stores[2].disk.set_full(free_bytes=1000)
+        targets = [*stores, *cluster.list_hosts(LYRA, Role.REGISTRY), *cluster.list_hosts(LYRA, Role.WORKER)]
+        for host in [stores[seed % 2], *random.sample(targets, 4)]:
+            host.lose_power()
+            await asyncio.sleep(random.uniform(5, 25))
+            host.start()
+            await asyncio.sleep(random.uniform(0, 4))
+        stores[2].disk.set_full(False)
+
+    options = {"pipeline": {"job_seconds": 0.1, "image_bytes": IMAGE_BYTES}, "seed": seed}
+    policy = Policy(keep_intermediates=False, fence_after_s=3600.0)
+    assert not count_drops(
+        run_graph(APPROVED_FIT, 3, inject_faults, shares=ONLY_LYRA, policy=policy, **options)
+    )
+
+
+def test_new_leader_drops_kept_packs_once_writes_fail() -> None:
+    async def fill_stores(cluster: SimulatedCluster) -> None:
+        await cluster.wait_for_stage("fit")
+        (leader := cluster.find_leader(LYRA)).kill()
+        await asyncio.sleep(5)
+        leader.start()
+        for store in (stores := cluster.list_hosts(LYRA, Role.STORE)):
+            store.disk.set_full()
+        await asyncio.sleep(10)
+        assert not count_drops(cluster)  # Nothing has to be written yet.
+        await cluster.approve_stage("fit")
+        await cluster.wait_until(lambda: count_drops(cluster), "packs are dropped")
+        for store in stores:
+            store.disk.set_full(False)
+
+    policy = Policy(keep_intermediates=False, fence_after_s=3600.0)
+    run_graph(APPROVED_FIT, 3, fill_stores, shares=ONLY_LYRA, policy=policy)
 
 
 def test_kept_packs_are_dropped_before_the_stores_fill() -> None:

@@ -48,6 +48,15 @@ async def purge_storage(cluster, site):
 
 
 async def replace_disks(cluster, site):
+    """The site's checks neither fail nor finish, as behind a slow link."""
+
+    async def repair_slowly(*arguments):
+        while cluster.fabric.refusals:
+            await asyncio.sleep(0.5)
+        return await repair_block(*arguments)
+
+    repairer = cluster.find_leader(site).node._registry_server._services.campaigns.repairer
+    repair_block, repairer.repair_block = repairer.repair_block, repair_slowly
     cluster.wipe_stores(site)
     await asyncio.sleep(4)
 

@@ -45,12 +45,6 @@ def _list_changed_retentions(ledger: Ledger, campaign: Campaign, base_sequence: 
 
 def describe_retention(ledger: Ledger, campaign: Campaign, block: int) -> Retention:
     record = campaign.records[block]
-    drops_intermediates = (
-        not campaign.spec.policy.keep_intermediates
-        and record.seal is not None
-        and not campaign.list_unaccepted_readers(block)
-        and not keeps_repeated_packs(campaign, block)
-    )
     retained_files = _list_retained_files(campaign, block)
     if campaign.is_pruned:  # Until then, its own manifest names every pack that a successor can reuse.
         for successor in ledger.campaigns.values():
@@ -58,7 +52,21 @@ def describe_retention(ledger: Ledger, campaign: Campaign, block: int) -> Retent
                 retained_files += _list_retained_files(successor, reusing_block)
     is_final = record.seal is not None or campaign.is_pruned
     return Retention(
-        campaign.name, block, record.epoch, retained_files if is_final else None, drops_intermediates
+        campaign.name,
+        block,
+        record.epoch,
+        retained_files if is_final else None,
+        not keeps_intermediates(campaign, block),
+    )
+
+
+def keeps_intermediates(campaign: Campaign, block: int) -> bool:
+    """Whether the stores keep the block's INPUT and INTERMEDIATE packs, which its owner must then repair."""
+    return (
+        campaign.spec.policy.keep_intermediates
+        or campaign.records[block].seal is None
+        or bool(campaign.list_unaccepted_readers(block))
+        or keeps_repeated_packs(campaign, block)
     )
 
 

@@ -163,6 +163,8 @@ async def run_store(
                 free_bytes=(site_storage.monitor if site_storage else disk_monitor).free_bytes,
                 device_id=disk_monitor.device_id,
                 unverified_file_count=len(inventory.unverified_files),
+                is_full=site_storage.is_full if site_storage else receiver.is_full,
+                missed_files=site_storage.inventory.take_missed_files() if site_storage else (),
             )
 
         while True:

@@ -139,6 +139,10 @@ class StoreHeartbeat(Message, frozen=True):
     device_id: int = 0  # Stores of one host with equal ids share `free_bytes`.
     history_token: int = 0  # Of the same update as `ledger_sequence`.
     unverified_file_count: int = 0  # It found them at its start, and has yet to reread them.
+    is_full: bool = False  # Lack of space is why it is not writable.
+    missed_files: tuple[
+        FileRef, ...
+    ] = ()  # Reads since the last heartbeat found them absent from site storage.
 
 
 RetainedFiles = tuple[FileRef, tuple[FileKind, ...]]  # A manifest, and the kinds of its packs to keep.
@@ -192,6 +196,7 @@ class LedgerPosition(Message, frozen=True):
 
 
 MAX_REQUESTED_BLOCKS = 32
+MAX_MISSED_FILES = 32
 HEARTBEAT_INTERVAL_S = 0.5
 MAX_HEARTBEATS_PER_S = 200  # All stores of a site share this rate.
 HEARTBEATS_PER_PROBE = 4

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from skyledger.ledger.campaign import Campaign
+from skyledger.ledger.retention import keeps_intermediates
 from skyledger.ledger.state import Ledger
 from skyledger.protocol.files import FileKind, Seal
 from skyledger.protocol.sites import DOCUMENTS_BLOCK, Offer
@@ -89,5 +90,5 @@ def _list_intermediates(ledger: Ledger, campaign: SiteCampaign, block: int) -> t
 
 
 def _get_seal_with_intermediates(campaign: Campaign, block: int) -> Seal | None:
-    keeps_intermediates = campaign.spec.policy.keep_intermediates and not campaign.is_pruned
-    return campaign.records[block].seal if keeps_intermediates else None
+    is_kept = keeps_intermediates(campaign, block) and not campaign.is_pruned
+    return campaign.records[block].seal if is_kept else None

@@ -18,7 +18,7 @@ from skyledger.store.inventory import Inventory
 from skyledger.store.layout import TEMPORARY_DIRECTORY, format_partial_path
 from skyledger.store.staging import MAX_PROBE_BYTES, StagingArea, verify_piece
 from skyledger.system.clock import get_time
-from skyledger.system.disk import Disk
+from skyledger.system.disk import Disk, is_disk_full
 from skyledger.system.errors import SkyledgerError
 
 logger = logging.getLogger(__name__)
@@ -48,6 +48,7 @@ class FileReceiver:
         self._partial_files: dict[FileRef, _PartialFile] = {}
         self._path_numbers = itertools.count()
         self.is_writable = True
+        self.is_full = False  # Lack of space is why it is not writable.
         self._failed_write = (0, 0.0)  # The size and time of the largest file since the disk was writable.
 
     async def recover_directory(self) -> None:
@@ -83,7 +84,7 @@ class FileReceiver:
         except (OSError, CorruptFileError) as error:
             if self.is_writable:
                 logger.warning("cannot store files: %s", error)
-            self.is_writable = False
+            self.is_writable, self.is_full = False, isinstance(error, OSError) and is_disk_full(error)
             size = max(piece.file.size for piece in allowed)
             if size >= self._failed_write[0] or self._is_failed_write_expired():
                 self._failed_write = size, get_time()
@@ -174,7 +175,7 @@ class FileReceiver:
             size = min(size, MAX_PROBE_BYTES)
         if not self.is_writable and await asyncio.to_thread(self._staging.probe_disk, size):
             logger.info("the store's own disk is writable")
-            self.is_writable, self._failed_write = True, (0, 0.0)
+            self.is_writable, self.is_full, self._failed_write = True, False, (0, 0.0)
 
 
 async def _write_in_threads(

@@ -15,8 +15,8 @@ from cachetools import LRUCache, TTLCache
 
 from skyledger.blobs.interface import ThrottledError
 from skyledger.net.rpc import ErrorCode, RpcError
-from skyledger.protocol.files import FileRef
-from skyledger.protocol.storage import BlockKey
+from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.storage import MAX_MISSED_FILES, BlockKey
 from skyledger.protocol.store import FileRanges, FileState
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import split_batches
@@ -44,6 +44,7 @@ CROSS_CHECK_LIFETIME_S = 300.0  # A later fault of the same file is cross-checke
 MAX_THROTTLED_ROUNDS = 6
 THROTTLING_TIMEOUT_S = 10.0  # Without progress, after which a request's partial results are discarded.
 
+_PERMANENT_KINDS = (FileKind.DOCUMENT, FileKind.MANIFEST, FileKind.PUBLISHED)
 _Results = list[bytes | FileFault]
 _Access = Callable[[list[FileRanges]], Awaitable[_Results]]
 
@@ -76,6 +77,7 @@ class SiteInventory(Inventory):
         self._recent_cross_checks: TTLCache[FileRef, None] = TTLCache(
             MAX_FAULTY_FILES, CROSS_CHECK_LIFETIME_S, get_time
         )
+        self._missed_files: dict[FileRef, None] = {}
         self._audited_outage_count = 0
         monitor.listeners.append(self._handle_availability_change)
 
@@ -142,9 +144,23 @@ class SiteInventory(Inventory):
 
     async def read_ranges(self, requests: Sequence[FileRanges]) -> list[bytes | FileState]:
         read = partial(self._monitor.run_call, "read", self._storage.read_ranges)
-        return await self._access_files(
+        results = await self._access_files(
             requests, lambda batch: self._storage.start_read(lambda: list(map(read, batch))), 1
         )
+        for request, result in zip(requests, results, strict=True):
+            is_missed = result in (FileState.ABSENT, FileState.NOT_VISIBLE)
+            if (
+                is_missed
+                and request.file.kind in _PERMANENT_KINDS
+                and len(self._missed_files) < MAX_MISSED_FILES
+            ):
+                self._missed_files[request.file] = None
+        return results
+
+    def take_missed_files(self) -> tuple[FileRef, ...]:
+        """Only the registry knows whether the site should have them."""
+        files, self._missed_files = tuple(self._missed_files), {}
+        return files
 
     async def _access_files(
         self, requests: Sequence[FileRanges], access: _Access, batch_size: int

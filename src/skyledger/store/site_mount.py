@@ -23,6 +23,7 @@ from skyledger.store.site_monitor import MAX_WITNESSES, WITNESS_TIMEOUT_S, Stora
 from skyledger.store.site_storage import THREAD_COUNT, report_throttling
 from skyledger.system.clock import get_time
 from skyledger.system.concurrency import gather_results, process_items
+from skyledger.system.disk import is_disk_full
 
 WRITE_INTERVAL_S = 5.0
 RETRY_INTERVAL_S = 0.5
@@ -34,6 +35,7 @@ class MountVerifier:
         self, monitor: StorageMonitor, placement: Placement, network: Network, random: Random
     ) -> None:
         self.write_failure: str | None = None
+        self.is_full = False  # Lack of space is the cause of `write_failure`.
         self.versioning_failure: str | None = None
         self.generations = GenerationTracker(monitor, network)
         self._monitor = monitor
@@ -89,11 +91,12 @@ class MountVerifier:
                 self._is_verified = self.generations.is_verified = False
                 self._has_compared.clear()  # A worker of this host would accept the next probe.
             await asyncio.to_thread(self._monitor.run_call, "sync", self._store_probe, probe)
-            self._probe, self.write_failure = probe, None
+            self._probe, self.write_failure, self.is_full = probe, None, False
         except ThrottledError:
             return
         except OSError as error:
             self.write_failure = f"{self._url} is not writable: {error.strerror}"
+            self.is_full = is_disk_full(error)
         try:
             await asyncio.to_thread(self._storage.delete_old_probes, probe.store)
             self.versioning_failure = None

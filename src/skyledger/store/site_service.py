@@ -52,6 +52,10 @@ class SiteStorageService:
         tasks.create_task(self.generations.run(lambda: self._verifier.check_probes(is_forced=True)))
         tasks.create_task(self.inventory.run_cross_checks(client))
 
+    @property
+    def is_full(self) -> bool:
+        return self._verifier.is_full
+
     def get_status(self) -> StorageStatus:
         return StorageStatus(
             self.monitor.storage.address.url,

@@ -3,8 +3,6 @@
 A copy doubles a block's bytes until it is accepted, and fixes its owner. So each block waits for its turn.
 """
 
-import logging
-
 from pyroaring import BitMap
 
 from skyledger.ledger import repeats
@@ -12,19 +10,16 @@ from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.codec import serialize_jobs
 from skyledger.protocol.control import SitePause
 from skyledger.protocol.files import hash_manifests
-from skyledger.protocol.ledger import DropRepeatedPacks, LedgerDelta, Receipt
+from skyledger.protocol.ledger import LedgerDelta, Receipt
 from skyledger.protocol.reuse import AdoptionRequest
 from skyledger.protocol.work import CompletionStatus
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import BlockMatched, PlanHeld
 from skyledger.registry.leader.context import RETRY_INTERVAL_S, CampaignContext, log_failed_step
 from skyledger.registry.leader.dispatch import CampaignDispatcher
-from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
-
-logger = logging.getLogger(__name__)
 
 ADOPTIONS_PER_STORE = 2
 QUEUED_JOBS_PER_SLOT = 2  # With more waiting jobs, no further reader is needed yet.
@@ -32,14 +27,11 @@ MIN_INTERVAL_S = 0.05
 REVIEW_INTERVAL_S = 0.25
 # A store that restarts within this time, or within `fence_after_s` if that is less, costs no recomputation.
 MAX_UNREACHABLE_S = 60.0
-DROP_INTERVAL_S = 1.0  # Stores delete the previous packs meanwhile.
-DROPPED_SHARE = 0.1  # Of the blocks whose packs remain.
 
 
 class Adopter:
-    def __init__(self, context: CampaignContext, link: LedgerLink, dispatcher: CampaignDispatcher) -> None:
+    def __init__(self, context: CampaignContext, dispatcher: CampaignDispatcher) -> None:
         self._context = context
-        self._link = link
         self._dispatcher = dispatcher
         # These blocks have their exclusions. The listener must match them, and then call `copy_results`.
         self.match_due: EventSource[list[int]] = EventSource()
@@ -53,7 +45,6 @@ class Adopter:
         context = self._context
         changed = context.watch_entries(LedgerDelta, Receipt, PlanHeld, SitePause)
         context.run_on_events(self._start_adoptions, changed, self._finished, min_interval_s=MIN_INTERVAL_S)
-        context.run_on_events(self._drop_packs, changed, min_interval_s=DROP_INTERVAL_S)
 
     def _get_scheduler(self) -> Scheduler | None:
         scheduler = self._dispatcher.scheduler
@@ -155,29 +146,6 @@ class Adopter:
                 if result and result.status != CompletionStatus.DONE:
                     raise RpcError(ErrorCode.REVOKED, f"block {block} changed during its adoption")
             jobs = BitMap.deserialize(reply.remaining_jobs)
-
-    async def _drop_packs(self) -> float | None:
-        """The packs that are kept for a later phase must leave the space to finish the first."""
-        if (scheduler := self._get_scheduler()) is None:
-            return _await_scheduler(self._context.campaign)
-        campaign, ledger, ranks = scheduler.campaign, scheduler.campaign.ledger, scheduler.queue.ranks
-        if campaign.policy.keep_intermediates or ledger.is_complete:
-            return None
-        kept = repeats.find_kept_blocks(ledger, campaign.site)
-        job_counts = {stage: ledger.count_jobs(blocks) for stage, blocks in kept.items()}
-        if self._link.is_fresh and not scheduler.queue.space.can_keep(job_counts):
-            blocks = list(BitMap.union(BitMap(), *kept.values()))
-            # First go the packs that this site will not adopt, or has adopted, and then those it needs last.
-            waiting = {block: ranks[block] for block in ranks if campaign.awaits_adoption(block)}
-            blocks.sort(
-                key=lambda block: -waiting.get(repeats.list_second_blocks(ledger, block)[0], len(ranks))
-            )
-            if blocks := blocks[: 1 + int(DROPPED_SHARE * len(blocks))]:
-                logger.warning(
-                    "space is low, so the packs of %d block(s) are not kept for a repetition", len(blocks)
-                )
-                await self._link.propose_command(DropRepeatedPacks(campaign.name, sorted(blocks)))
-        return DROP_INTERVAL_S
 
 
 def has_due_adoption(campaign: SiteCampaign) -> bool:

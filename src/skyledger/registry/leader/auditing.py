@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from pyroaring import BitMap
 
 from skyledger.ledger.replicas import format_campaign
+from skyledger.protocol.files import NO_BLOCK, FileRef
 from skyledger.protocol.ledger import CampaignDelta, LedgerDelta, Receipt
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.sites import DOCUMENTS_BLOCK, CopyCheckRequest
@@ -77,6 +78,8 @@ class Auditor:
         self._urgent_queue, self._replica_queue = CheckQueue(), CheckQueue()
         # An earlier leader may have seen a store change.
         self.has_store_changed = bool(self._tokens or context.machine.campaigns)
+        self._missed_blocks: set[tuple[str, int]] = set()  # With the campaign's name.
+        self._block_missed: EventSource[()] = EventSource()
         self._are_stores_known = asyncio.Event()
         self.changed: EventSource[()] = EventSource()  # A check was queued, or has ended.
         context.problem_sources += [
@@ -98,6 +101,10 @@ class Auditor:
         context.run_on_events(self._record_confirmed_blocks)
         if context.cluster.sites[context.site].storage:
             context.run_on_events(self._check_site_storage)
+            self._monitor.file_missed.add_callback(self._record_missed_file)
+            context.run_on_events(
+                self._check_missed_blocks, self._block_missed, min_interval_s=AUDIT_INTERVAL_S
+            )
 
     @property
     def store_generation(self) -> StoreGeneration:
@@ -393,9 +400,26 @@ class Auditor:
         for audit in list(self._audits.values()):
             for block in (DOCUMENTS_BLOCK, *audit.campaign.ledger.held_blocks[self._context.site]):
                 await asyncio.sleep(STORAGE_PASS_PAUSE_S)
-                is_confirmed = block not in audit.find_unconfirmed_blocks()
-                if is_confirmed and await attempt_step(
-                    self._repairer.detect_missing_files, audit.campaign, block
-                ):
-                    self._invalidate_holdings(is_reported=True)
+                await self._detect_deletion(audit, block)
         return STORAGE_PASS_INTERVAL_S
+
+    def _record_missed_file(self, file: FileRef) -> None:
+        if audit := self._audits.get(file.campaign):
+            ledger = audit.campaign.ledger
+            block = DOCUMENTS_BLOCK if file in ledger.list_documents() else file.block
+            if block == DOCUMENTS_BLOCK or (
+                block != NO_BLOCK and block in ledger.held_blocks[self._context.site]
+            ):
+                self._missed_blocks.add((file.campaign, block))
+                self._block_missed.emit()
+
+    async def _check_missed_blocks(self) -> None:
+        blocks, self._missed_blocks = self._missed_blocks, set()
+        for name, block in sorted(blocks):
+            await self._detect_deletion(self._audits[name], block)
+
+    async def _detect_deletion(self, audit: CampaignAudit, block: int) -> None:
+        """Whatever has deleted a file of `block` may have deleted others too."""
+        is_confirmed = block not in audit.find_unconfirmed_blocks()
+        if is_confirmed and await attempt_step(self._repairer.detect_missing_files, audit.campaign, block):
+            self._invalidate_holdings(is_reported=True)

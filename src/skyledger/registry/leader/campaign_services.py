@@ -17,6 +17,7 @@ from skyledger.registry.leader.documents import DocumentFetcher
 from skyledger.registry.leader.excluding import JobExcluder
 from skyledger.registry.leader.explaining import JobExplainer
 from skyledger.registry.leader.external_inputs import ExternalInputMonitor
+from skyledger.registry.leader.kept_packs import KeptPackDropper
 from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.reassignment import Reassigner
@@ -29,6 +30,7 @@ from skyledger.registry.leader.reusing import Reuser
 from skyledger.registry.leader.schemas import SchemaProposer
 from skyledger.registry.leader.sealing import Sealer
 from skyledger.registry.leader.software_conflicts import SoftwareMonitor
+from skyledger.registry.leader.stores import StoreMonitor
 
 
 @dataclass
@@ -40,6 +42,7 @@ class CampaignSupervisor:
     peers: Peers
     replicator: BlockReplicator
     repairer: Repairer
+    monitor: StoreMonitor
     auditor: Auditor
     dispatcher: Dispatcher
     receiver: Receiver
@@ -77,7 +80,7 @@ class CampaignServices:
         context = self.context = CampaignContext(site.context, campaign)
         link, peers = site.link, site.peers
         dispatcher = CampaignDispatcher(context, site.dispatcher)
-        adopter = Adopter(context, link, dispatcher)
+        adopter = Adopter(context, dispatcher)
         reuser = Reuser(context, dispatcher, adopter, site.verifier)
         self.checkpointer = Checkpointer(context, link, peers, dispatcher, site.auditor)
         self.checkpointer.block_unreadable.add_callback(site.repairer.request_repair)
@@ -100,6 +103,7 @@ class CampaignServices:
         self.checkpointer.start()
         self.external_inputs.start()
         software.start()
+        KeptPackDropper(context, link, dispatcher, site.monitor).start()
         DocumentFetcher(context, site.replicator).start()
         SchemaProposer(context, link, reuser, site.reporter).start()
         JobExcluder(context, dispatcher, site.reporter).start()

@@ -65,6 +65,7 @@ class LeaderServices:
             peers,
             replicator,
             repairer,
+            self.monitor,
             auditor,
             self.dispatcher,
             self.receiver,

@@ -15,9 +15,11 @@ from skyledger.config.cluster import Role
 from skyledger.ledger.retention import build_retention_update, describe_retention
 from skyledger.ledger.state import Ledger
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.protocol.files import FileRef
 from skyledger.protocol.problems import Problem, ProblemKind
 from skyledger.protocol.storage import (
     HEARTBEAT_INTERVAL_S,
+    MAX_MISSED_FILES,
     MAX_REQUESTED_BLOCKS,
     BlockKey,
     LedgerPosition,
@@ -92,6 +94,7 @@ class StoreMonitor:
         self._predecessor_tokens: dict[str, int] = {}
         self._retention_log = RetentionLog(context.machine.ledger)
         self.contents_changed: EventSource[()] = EventSource()  # A store has a new token, or has returned.
+        self.file_missed: EventSource[FileRef] = EventSource()  # See `StoreHeartbeat.missed_files`.
         self.has_colocated_files = False  # Since the auditor last cleared it.
         self._binding = StorageBinding(context)
         self._incarnations = StoreIncarnations(context)
@@ -130,6 +133,8 @@ class StoreMonitor:
             self._unverified_counts[heartbeat.store] = heartbeat.unverified_file_count
         else:
             self._unverified_counts.pop(heartbeat.store, None)
+        for file in heartbeat.missed_files[:MAX_MISSED_FILES]:
+            self.file_missed.emit(file)
         self.traffic.record_heartbeat(heartbeat)
         if _find_store_problem(heartbeat) or heartbeat.has_refused_callers or not heartbeat.is_writable:
             self._degraded[heartbeat.store] = heartbeat
@@ -251,6 +256,14 @@ class StoreMonitor:
 
     def can_store_packs(self) -> bool:
         return self.count_writable_stores() >= self._context.cluster.get_pack_copies(self._context.site)
+
+    def knows_free_space(self) -> bool:
+        """Return whether every store reports, and each that is not writable is full."""
+        return (
+            len(self._heartbeats) == len(self._last_report_times)
+            and not self.list_down_stores()
+            and all(item.is_writable or item.is_full for item in self._degraded.values())
+        )
 
     def compute_free_bytes(self) -> float:
         """Return the size of the packs that the site can still store, or infinity if that is unknown."""

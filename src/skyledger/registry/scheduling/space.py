@@ -15,7 +15,6 @@ from skyledger.registry.campaign import SiteCampaign
 CONNECTED_RESERVE_RATIO = 1.0
 CUT_OFF_RESERVE_RATIO = 0.2  # Such a site keeps working (P3).
 LOW_SPACE_RATIO = 2 * CONNECTED_RESERVE_RATIO
-KEPT_RESERVE_RATIO = 0.25  # The free space for each accepted byte that is kept for a stage with `repeats`.
 CUT_OFF_AFTER_S = 30.0  # Without a ledger quorum. A failover or a saturated link must not spend the reserve.
 UNMEASURED_TICK_COUNT = 8  # The stores' free space may not reflect the completions of so many ticks.
 
@@ -63,10 +62,6 @@ class SpaceBudget:
             if (job_count := self._job_counts[stage])
         }
 
-    def can_keep(self, job_counts: Mapping[str, int]) -> bool:
-        """Return whether the results of that many accepted jobs, by stage, leave enough space to work."""
-        return not self.is_low and self._free_bytes >= KEPT_RESERVE_RATIO * self._estimate_bytes(job_counts)
-
     def record_completion(self, completion: Completion) -> None:
         if completion.reused and completion.reused.manifest.campaign != completion.campaign:
             return
@@ -91,7 +86,7 @@ class SpaceBudget:
 
     def has_space(self, job_counts: Mapping[str, int]) -> bool:
         """Return whether the reserve remains after the results of that many further jobs, by stage."""
-        pending_bytes = self._estimate_bytes(job_counts) + sum(self._recent_bytes)
+        pending_bytes = self.estimate_bytes(job_counts) + sum(self._recent_bytes)
         reserved_bytes = self._reserve_ratio * (self._estimate_unaccepted_bytes() + pending_bytes)
         return self._free_bytes - pending_bytes >= reserved_bytes
 
@@ -100,9 +95,10 @@ class SpaceBudget:
         return self._reserve_ratio * self._estimate_unaccepted_bytes()
 
     def _estimate_unaccepted_bytes(self) -> float:
-        return self._estimate_bytes(self._campaign.sealed_job_counts + self._unsealed_counts)
+        return self.estimate_bytes(self._campaign.sealed_job_counts + self._unsealed_counts)
 
-    def _estimate_bytes(self, job_counts: Mapping[str, int]) -> float:
+    def estimate_bytes(self, job_counts: Mapping[str, int]) -> float:
+        """Return the size of that many jobs' results, by stage. A stage that is not yet observed has none."""
         return sum(
             count * (self._byte_counts[stage].total() / max(1, self._job_counts[stage]))
             for stage, count in job_counts.items()
