@@ -10,14 +10,14 @@ from skyledger.client.sites import SiteChanger, wait_until_drained
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.control import DrainSite, FenceSite
-from skyledger.protocol.deployment import GET_FORMATION_REPORT
+from skyledger.protocol.deployment import DESCRIBE_NODE, GET_FORMATION_REPORT
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.store import FETCH_RANGES
 from skyledger.registry.leader.auditing import Auditor
 from skyledger.system.errors import InputError, SkyledgerError
 from tests.simulation.scripting import simulate_cluster, start_campaign
 from tests.simulation.settings import FURTHER_SITES, LYRA, NORTHMOOR, WESTHAVEN
-from tests.simulation.site_changes import open_changer, rebuild_site, wait_until_in_service
+from tests.simulation.site_changes import open_changer, rebuild_site, set_incarnation, wait_until_in_service
 from tests.simulation.test_holdings import SMALL_CLUSTER, delay_calls, publish_campaign
 from tests.simulation.test_site_changes import FOUR_SHARES
 
@@ -172,6 +172,30 @@ async def test_silent_founding_site_cannot_be_added(cluster):
     cluster.isolate_site(EASTGATE)
     with pytest.raises(InputError, match="is a member already, because"):
         await open_changer(cluster, EASTGATE).add_site()
+
+
+@simulate_cluster(shares=FOUR_SHARES, worker_count=0)
+async def test_new_sites_own_operator_names_the_nodes_that_refuse_it(cluster):
+    cluster.destroy_site(EASTGATE)
+    set_incarnation(cluster.config, EASTGATE, 1)
+    cluster.fabric.refusals.append((lambda event: event.method is DESCRIBE_NODE, ErrorCode.UNREACHABLE))
+    with pytest.raises(InputError, match="another cluster file, such as lyra-"):
+        await SiteChanger(cluster.operators[EASTGATE], EASTGATE).add_site()
+    assert await open_changer(cluster, EASTGATE).add_site() == (1, True)
+
+
+@simulate_cluster(shares=FOUR_SHARES, worker_count=0)
+async def test_document_that_is_gone_from_every_site_prevents_no_drain(cluster):
+    await cluster.submit_campaign()
+    await asyncio.sleep(3)
+    for host in cluster.list_hosts(role=Role.STORE):
+        if host.disk.has_intact_copy(plan := cluster.campaign.spec.plan):
+            host.disk.lose_file(plan)
+    await cluster.operators[EASTGATE].commit_action(None, DrainSite(EASTGATE))
+    await asyncio.sleep(20)
+    status = await cluster.operators[LYRA].get_status()
+    assert "gone from every site" in str(status.problems)
+    assert "documents" not in str(status.sites[EASTGATE].drain_blockers)
 
 
 @simulate_cluster(**SMALL_CLUSTER)

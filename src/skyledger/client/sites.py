@@ -1,7 +1,6 @@
 """R25: drains, adds, rebuilds and retires a site. Each step is safe to repeat."""
 
 import asyncio
-import contextlib
 import itertools
 import sys
 import uuid
@@ -88,8 +87,8 @@ class SiteChanger:
         if await self._is_new_or_working(record):
             return SiteChangeResult(record.incarnation, is_changed=False)
         incarnation = max(record.incarnation + 1, self._cluster.all_sites[self._site].incarnation)
-        await self._check_change(change := AddSite(self._site, incarnation))
         await self._check_cluster_files()
+        await self._check_change(change := AddSite(self._site, incarnation))
         if not record.is_retired and await self._probe.is_founding_member():
             raise InputError(
                 f"site {self._site} is a member already, because it has no `incarnation` in the running "
@@ -190,15 +189,20 @@ class SiteChanger:
         digest = self._cluster.compute_digest()
 
         async def is_outdated(node: str) -> bool:
-            with contextlib.suppress(RpcError):
+            try:
                 reply = await self._client.network.call(node, DESCRIBE_NODE, None, timeout_s=NODE_TIMEOUT_S)
-                return reply.cluster_digest != digest
-            return False
+            except RpcError:
+                # A node with the old file lacks the new site's CA, so it refuses that site's operator.
+                return self._client.site == self._site != self._cluster.nodes[node].site
+            return reply.cluster_digest != digest
 
         nodes = list(self._cluster.nodes)
         if outdated := list(itertools.compress(nodes, await gather_results(map(is_outdated, nodes)))):
+            hint = (
+                ". If they are only stopped, pass another --site" if self._client.site == self._site else ""
+            )
             raise InputError(
                 f"{len(outdated)} node(s) run with another cluster file, such as "
                 f"{', '.join(outdated[:MAX_NAMED_NODES])}. Copy the file and the CA certificate of "
-                f"{self._site} to every machine, and restart the nodes one at a time"
+                f"{self._site} to every machine, and restart the nodes one at a time{hint}"
             )

@@ -12,7 +12,7 @@ from skyledger.registry.campaign import SiteCampaign
 
 class RepairResult(NamedTuple):
     availability: Availability  # Of all the block's holdings.
-    replica: Availability = Availability.HELD  # Of `BlockHoldings.replica` alone.
+    replica: Availability = Availability.HELD  # Of `BlockHoldings.replica`, or the remaining documents.
 
 
 class CampaignAudit:

@@ -123,7 +123,7 @@ class Auditor:
         documents, bitmaps = BitMap([DOCUMENTS_BLOCK]), {}
         for audit, blocks in self._list_pending_blocks() if self._are_stores_known.is_set() else ():
             # Intermediates are repaired from local copies only, so no other site depends on them.
-            failed_blocks = audit.find_missing_replicas() | (audit.find_failed_blocks() & documents)
+            failed_blocks = audit.find_missing_replicas()
             held_blocks = audit.campaign.ledger.held_blocks[self._context.site] | documents
             bitmaps[audit.campaign.name] = BitMap((blocks | failed_blocks) & held_blocks, optimize=True)
         return {name: blocks.serialize() for name, blocks in bitmaps.items()}

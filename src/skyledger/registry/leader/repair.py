@@ -108,7 +108,7 @@ class Repairer:
     async def repair_block(self, campaign: SiteCampaign, block: int) -> RepairResult | None:
         """Return None after a failure if the block's holdings have changed, since R8 may be its cause."""
         if block == DOCUMENTS_BLOCK:
-            return RepairResult(await self._repair_documents(campaign))
+            return await self._repair_documents(campaign)
         holdings = self._describe_holdings(campaign, block)
         if holdings.result_epoch:
             result = RepairResult(await self._repair_unaccepted_block(campaign, block))
@@ -156,7 +156,7 @@ class Repairer:
             self.probe_inputs_lost.emit(campaign.name, block)
         return availability != Availability.UNREACHABLE
 
-    async def _repair_documents(self, campaign: SiteCampaign) -> Availability:
+    async def _repair_documents(self, campaign: SiteCampaign) -> RepairResult:
         documents = campaign.ledger.list_documents()
         results = await self._replicator.replicate_documents(documents)
         if campaign.ledger.is_discarded:  # No result or release depends on its plan, so a loss is final.
@@ -164,7 +164,9 @@ class Repairer:
         self._lost_documents[campaign.name] = [
             file for file, result in zip(documents, results, strict=True) if result == Availability.LOST
         ]
-        return max(results)
+        # A document that is gone from every site is no reason to keep any of them.
+        remaining_results = (result for result in results if result != Availability.LOST)
+        return RepairResult(max(results), max(remaining_results, default=Availability.HELD))
 
     async def _repair_sealed_files(self, campaign: SiteCampaign, holdings: BlockHoldings) -> RepairResult:
         availability = Availability.HELD
