@@ -72,5 +72,8 @@ Comparing snapshots instead would miss a global that a call sets, uses after an 
 The first list had all of numpy, and a tester (a model) reached a C library's static state through `np.ctypeslib`. Submodules of numpy and pyarrow are now listed one by one.
 
 **Open again above 64 slots.** Of 28 scripts with async pipelines from earlier tests, one on 334 slots keeps a start time in a global on purpose, as the released manual allows. Isolation changes its workload, and gives it 1,000 children.
-So that released pipelines run unchanged, calls share above 64 slots as before, with a warning unless they are stateless or declare it (`tests/known_bugs/test_module_state.py`). Generators on 2 to 64 slots stay isolated.
+So that released pipelines run unchanged, calls share above 64 slots as before, with a warning unless they are stateless or declare it. Generators on 2 to 64 slots stay isolated.
 Closing the bug is one condition in `FunctionPool._choose_sharing`, and costs such pipelines the key `shares_module_state`.
+
+**Closed.** A warning is no fix, so calls share only if the function is stateless or declares it, on any number of slots (`test_async_call_does_not_see_the_cache_of_a_concurrent_one`).
+Any other async function now costs what a plain one does, a process for each running call, until its campaign file gets the key. The log names it.

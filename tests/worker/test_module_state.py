@@ -10,6 +10,14 @@ CACHED_FLAT = "import functools, numpy\n@functools.cache\ndef load_flat(): retur
 SCALE_FLAT = "flat = load_flat(); flat *= 2; assert flat[0] == 2"
 RECORD_PID = "(DIRECTORY / f'{os.getpid()}.pid').touch()"
 RECORD_IMPORT = "with open(DIRECTORY / 'imports', 'a') as imports: print(os.getpid(), file=imports)"
+RANDOM_HEADER = """
+import ctypes, numpy, random
+LIBC = ctypes.CDLL(None)
+def draw_number(expression): return eval(expression)
+def draw_in_fork(expression):
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        return pool.apply(draw_number, [expression])
+"""
 
 
 def count_imports(site, directory, job_count=3):
@@ -30,6 +38,7 @@ def count_imports(site, directory, job_count=3):
         ("FILE = open(__file__, 'rb', buffering=0); FILE.read(1)", "assert FILE.read(6) == b'import'"),
         ("import logging; logging.basicConfig(filename=DIRECTORY / 'log')", "logging.error('job')"),
         ("import numpy; GENERATOR = numpy.random.default_rng()", "pass"),
+        ("", "subprocess.run('true')"),
         (
             "import io, pyarrow.csv, pyarrow.parquet as pq; pa.set_cpu_count(4)\n"
             "pq.write_table(pyarrow.csv.read_csv(io.BytesIO(b'ra\\n1')), FILE := io.BytesIO())\n"
@@ -82,6 +91,10 @@ def test_each_job_imports_what_a_fork_would_share_or_lose(install_function, capl
         ("GENERATOR = numpy.random.default_rng()", "GENERATOR.spawn(1)[0].random()", 4),
         ("random.random()", "random.random()", 4),
         ("numpy.random.random()", "numpy.random.random()", 4),
+        ("GENERATOR = numpy.random.default_rng()", "draw_in_fork('GENERATOR.random()')", 4),
+        ("numpy.random.random()", "draw_in_fork('numpy.random.random()')", 4),
+        ("LIBC.srand(random.SystemRandom().getrandbits(31))", "LIBC.rand()", 4),
+        ("LIBC.srand48(random.SystemRandom().getrandbits(31))", "LIBC.lrand48()", 4),
         ("random.seed(1)", "random.random()", 1),
         ("numpy.random.seed(1)", "numpy.random.random()", 1),
     ],
@@ -90,7 +103,7 @@ def test_jobs_draw_what_they_would_after_their_own_import(
     install_function, tmp_path, header, expression, value_count
 ):
     body = f"with open(DIRECTORY / 'draws', 'a') as file: print({expression}, file=file)"
-    run_jobs(install_function(body, header=f"import numpy, random\n{header}"), 4, slot_count=1)
+    run_jobs(install_function(body, header=RANDOM_HEADER + header), 4, slot_count=1)
     values = (tmp_path / "draws").read_text().split()
     assert (len(values), len(set(values))) == (4, value_count)
 
@@ -173,9 +186,10 @@ def test_shares_module_state_keeps_the_process(install_function, tmp_path, defin
 
 
 @pytest.mark.slow
-def test_worker_with_many_slots_warns_once_that_async_calls_share_modules(install_function, caplog):
-    run_jobs(site := install_function("load_flat()", "async def", imports=CACHED_FLAT), 6, slot_count=65)
-    assert len(site.list_done_jobs()) == 6 and caplog.text.count("pipeline.image share one copy") == 1
+def test_async_call_does_not_see_the_cache_of_a_concurrent_one(install_function, caplog):
+    run_jobs(site := install_function(SCALE_FLAT, "async def", imports=CACHED_FLAT), 6, slot_count=65)
+    assert len(site.list_done_jobs()) == 6 and not site.failures
+    assert caplog.text.count("pipeline.image.shares_module_state = true lets them share one") == 1
 
 
 @pytest.mark.slow

@@ -85,9 +85,10 @@ def test_jobs_keep_no_fork_if_the_import_sets_a_seed(install_function):
 
 
 @pytest.mark.slow
-def test_stateless_async_calls_on_many_slots_cause_no_warning(install_function, caplog):
-    run_jobs(site := install_function("pass", "async def", imports="import os"), 3, slot_count=65)
-    assert len(site.list_done_jobs()) == 3 and "share one copy" not in caplog.text
+def test_stateless_async_calls_on_many_slots_share_a_child(install_function, caplog):
+    body = "assert os.getpid() == os.getpgrp()"  # An isolated call is a fork.
+    run_jobs(site := install_function(body, "async def", imports="import os"), 3, slot_count=65)
+    assert len(site.list_done_jobs()) == 3 and "shares_module_state" not in caplog.text
 
 
 @pytest.mark.slow

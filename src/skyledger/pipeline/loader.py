@@ -51,7 +51,7 @@ class FunctionStage:
 
     @property
     def can_share_process(self) -> bool:
-        """Whether concurrent calls are known to be safe with one copy of each module."""
+        """Whether concurrent calls may have one process, and therefore one copy of each module."""
         config = self.config
         is_declared = config.shares_module_state or config.in_worker or config.is_builtin
         return self.is_cooperative and (is_declared or self.is_stateless)

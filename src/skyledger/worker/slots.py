@@ -272,7 +272,7 @@ class SlotPool:
         slot_count = min(slot_count, self.slot_quota or slot_count)
         if config.is_batch:
             return max(1, group.initial_job_count // slot_count)
-        shares_process = config.shares_module_state or config.in_worker or group.is_cooperative
+        shares_process = config.shares_module_state or config.in_worker or group.can_share_process
         if config.command or config.timeout_s or not job_seconds or not shares_process:
             return 1
         # Further jobs would wait inside the call, where a drain cannot give them back.

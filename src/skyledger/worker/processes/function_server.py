@@ -307,8 +307,8 @@ class _Server(JobHooks):
     def _send_replies(self, replies: list[Reply], resident_bytes: int = 0) -> None:
         self._check_shared_state()
         cause = self._import_cause
-        if self._forker and self._import_state.has_used_generator():
-            cause = "a job drew from a random generator that the import has created or seeded"
+        if self._forker and self._import_state.has_used_generator(self._workspace.has_subprocess):
+            cause = "a job or its subprocess may have drawn from a random generator of the import"
         has_imported_pandas = (
             bool(self._forker) and not self._had_pandas and CONVERSION_LIBRARY in sys.modules
         )

@@ -24,6 +24,7 @@ import numpy.random
 import pyarrow as pa
 import pyarrow.csv
 
+from skyledger.system.libc_random import read_rand48_state, read_random_state
 from skyledger.worker.processes.forks import fork_process
 
 THREAD_EXIT_TIMEOUT_S = 0.2
@@ -40,7 +41,8 @@ def is_generator_type(kind: type) -> bool:
 
 
 def read_global_generators() -> list[Any]:
-    return [random.getstate(), pickle.dumps(numpy.random.get_state(legacy=False))]
+    numpy_state = pickle.dumps(numpy.random.get_state(legacy=False))
+    return [random.getstate(), numpy_state, read_random_state(), read_rand48_state()]
 
 
 def flush_files(values: Iterable[Any]) -> None:
@@ -105,8 +107,10 @@ class ImportState:
         if not self._has_used_global[1]:
             numpy.random.seed()
 
-    def has_used_generator(self) -> bool:
-        """Return whether this fork has drawn numbers that the next fork would repeat."""
+    def has_used_generator(self, has_subprocess: bool) -> bool:
+        """Return whether this fork may have drawn numbers that the next fork would repeat."""
+        if has_subprocess and (self._generators or any(self._has_used_global)):
+            return True  # A subprocess draws from its own copy.
         if any(self._has_used_global):
             states = zip(self._has_used_global, read_global_generators(), self._global_states, strict=True)
             if any(is_tracked and new != old for is_tracked, new, old in states):

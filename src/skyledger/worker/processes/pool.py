@@ -32,31 +32,30 @@ class FunctionPool:
         self._bisection_limit = asyncio.Semaphore(MAX_BISECTING_PROCESSES)
 
     def get_call_limit(self, group: JobGroup) -> AbstractAsyncContextManager[None]:
-        """A stage that has stopped sharing may have more slots than the worker has memory for children."""
-        is_unshared = (group.pipeline.spec.version, group.batch.stage_name) in self._unshared_stages
-        return self._unshared_limit if is_unshared else nullcontext()
-
-    def _choose_sharing(self, group: JobGroup) -> bool:
+        """An async stage that does not share may have more slots than the worker has memory for children."""
+        if not group.is_cooperative or self._can_share(group):
+            return nullcontext()
         stage_id = group.pipeline.spec.version, group.batch.stage_name
-        if not group.is_cooperative or stage_id in self._unshared_stages:
-            return False
-        if not self._shares_processes:
-            # The jobs of one generator call already share a process, so its calls may on any number of slots.
-            return group.can_share_process and group.is_generator and self._context.slot_count > 1
-        if not group.can_share_process and stage_id not in self._announced_stages:
+        if self._shares_processes and not group.can_share_process and stage_id not in self._announced_stages:
             self._announced_stages.add(stage_id)
             logger.warning(
-                "on this many slots, the async calls of %s share one copy of each module, so what one "
-                "changes there reaches the others; set timeout_s to isolate them, or shares_module_state = "
-                "true if no job changes the result of another",
+                "each concurrent call of an async function has its own process, because it can reach a "
+                "variable or library that may hold state; if no job changes the result of another, "
+                "%s.shares_module_state = true lets them share one",
                 group.pipeline.spec.format_stage_key(group.batch.stage_name),
             )
-        return True
+        return self._unshared_limit
+
+    def _can_share(self, group: JobGroup) -> bool:
+        stage_id = group.pipeline.spec.version, group.batch.stage_name
+        return group.can_share_process and stage_id not in self._unshared_stages
 
     def get_process(self, group: JobGroup) -> FunctionProcess:
         """Return a process for one call. It comes back to the pool when it is idle again."""
         pipeline, stage_name, resources = group.pipeline, group.batch.stage_name, group.lease.grant.resources
-        is_shared = self._choose_sharing(group)
+        # The jobs of one generator call already share a process, so its calls may on any number of slots.
+        is_concurrent_generator = group.is_generator and self._context.slot_count > 1
+        is_shared = self._can_share(group) and (self._shares_processes or is_concurrent_generator)
         # One job's memory limit does not apply to a process with concurrent jobs.
         memory_mib = 0 if is_shared or group.is_generator else resources.memory_mib
         key = ProcessKey(pipeline, stage_name, Resources(resources.cores, memory_mib), is_shared)

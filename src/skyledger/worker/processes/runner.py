@@ -17,7 +17,7 @@ from skyledger.worker.processes.in_worker import InWorkerCall, LoopGuard
 from skyledger.worker.processes.pool import FunctionPool
 from skyledger.worker.processes.space import SpaceMonitor
 
-MAX_UNSHARED_SLOTS = 64  # With more slots, the calls of an async function try to share one child.
+MAX_UNSHARED_SLOTS = 64  # With more slots, async calls with `can_share_process` try to share one child.
 CHILD_MEMORY_MIB = 20  # About twice what a child and its supervisor use before their first job.
 
 
