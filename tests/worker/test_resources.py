@@ -8,9 +8,10 @@ from pyroaring import BitMap
 
 from skyledger.protocol.resources import Resources
 from skyledger.system.clock import get_time
+from skyledger.worker.processes import runner
 from tests.simulation.loop import run_simulation
 from tests.worker.pipelines import calibrate_image
-from tests.worker.site import IMAGE_BLOCK, list_detectors
+from tests.worker.site import IMAGE_BLOCK, PIPELINE_MODULE, list_detectors
 
 SOURCE = """
 import os, time
@@ -20,6 +21,23 @@ def image(job):
         data = b"x" * (150 << 20)
         time.sleep(60 if int(os.environ["SKYLEDGER_MEMORY_MIB"]) < 150 else 0.2)
     return {"image": os.environ["OMP_NUM_THREADS"].encode(), "mask": b""}
+
+def patch(job): ...
+"""
+# The three small jobs end only together, when they exceed one job's limit.
+ASYNC_SOURCE = """
+import asyncio
+BARRIER = asyncio.Barrier(3)
+
+async def return_image(job):
+    data = b"x" * ((400 if job.detector == 1 else 50) << 20)
+    await (asyncio.sleep(10) if job.detector == 1 else BARRIER.wait())
+    await asyncio.sleep(0.2)
+    return {"image": b"", "mask": b""}
+
+async def yield_images(batch):
+    await asyncio.gather(*map(return_image, batch))
+    yield dict.fromkeys(["image", "mask"], [b""] * len(batch))
 
 def patch(job): ...
 """
@@ -84,3 +102,25 @@ def test_job_gets_its_threads_and_its_usage_is_recorded(install_pipeline):
     assert large["duration_s"] >= 0.2 > min(row["duration_s"] for row in rows)
     assert all(130 < large["peak_memory_mib"] - row["peak_memory_mib"] < 170 for row in rows)
     assert set(site.read_outputs(IMAGE_BLOCK, "image")) == {b"3"}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("key", "name"),
+    [("batch_function", "yield_images"), ("function", "return_image")],
+    ids=["generator", "shared"],
+)
+def test_jobs_of_one_process_have_the_sum_of_their_limits(install_pipeline, monkeypatch, key, name):
+    async def run_lease():
+        async with site.start_worker(3, resources=Resources(4, 1000)):
+            for detectors in ([2, 3, 4], [1]):
+                jobs = map(list_detectors(site).index, detectors)
+                site.grant_lease(IMAGE_BLOCK, jobs, resources=Resources(0, 100))
+                await site.wait_until_idle()
+
+    monkeypatch.setattr(runner, "MAX_UNSHARED_SLOTS", 1)
+    keys = {"function": None, key: f"{PIPELINE_MODULE}:{name}", "max_memory_gb": 100 / 1024}
+    site = install_pipeline(ASYNC_SOURCE, image=keys | {"shares_module_state": key == "function"})
+    uvloop.run(run_lease())
+    (failure,) = site.failures
+    assert len(site.list_done_jobs()) == 3 and "exceeded its memory limit of 0.1 GB" in failure.message

@@ -61,7 +61,7 @@ class InputCache:
         self._directory_lock = asyncio.Lock()
         self._resources = contextlib.AsyncExitStack()
         self.peers: CachePeers | None = None
-        self.free_bytes = 0  # Under TMPDIR, when the directory was created.
+        self.free_bytes = 0  # Under TMPDIR, when the directory was created or a file last did not fit.
 
     async def aclose(self) -> None:
         await self._resources.aclose()
@@ -78,6 +78,13 @@ class InputCache:
                 self._directory, self.free_bytes = child.directory, usage.free
                 self._max_bytes = min(self._max_bytes, MAX_DISK_SHARE * usage.free)
             return self._directory
+
+    async def update_free_bytes(self, directory: Path) -> None:
+        """Other programs and campaigns may have filled TMPDIR. The cache's own files count as free."""
+        with contextlib.suppress(OSError):
+            usage = await asyncio.to_thread(shutil.disk_usage, directory)
+            own_bytes = sum(item.size + item.spare_bytes for item in self._entries.values() if item.version)
+            self.free_bytes = usage.free + own_bytes
 
     def acquire_entry(self, directory: Path, digest: bytes, size: int) -> _Entry:
         entry = self._entries.get(digest)
@@ -138,6 +145,7 @@ class CacheWriter:
             for image in images:
                 self._cache.release_entry(self._entries.pop(image))
             await self._cache.evict_entries()
+            await self._cache.update_free_bytes(self._directory)
             raise
 
     async def evict_images(self, is_needed: BoolArray) -> None:

@@ -3,14 +3,14 @@
 A job is *staged* from the start of its fetch until it finishes. The slots limit the staged jobs, so the space
 for inputs does not depend on the size of a lease. Consecutive jobs keep the inputs that they share.
 An output with large values goes to the worker's cache, and any other to a spool of the lease.
-If the staged jobs' large values would not fit under TMPDIR, a function's jobs stream them instead.
+If the large values of all staged jobs would not fit under TMPDIR, a function's jobs stream them instead.
 """
 
 import asyncio
 import bisect
 import contextlib
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -69,6 +69,23 @@ class LocatedSource(NamedTuple):
         return [row_bytes[rows].sum() for rows in self.job_rows]
 
 
+class _CacheDemand(NamedTuple):
+    """The most that a lease stages at once."""
+
+    job_share: float  # Of the limit for the staged jobs of all leases.
+    byte_count: int
+
+
+def _sum_peak_bytes(demands: Iterable[_CacheDemand]) -> float:
+    """Assume that the leases with the largest jobs fill the limit."""
+    byte_count, free_share = 0.0, 1.0
+    for demand in sorted(demands, key=lambda item: item.byte_count / item.job_share, reverse=True):
+        job_share = min(demand.job_share, free_share)
+        byte_count += demand.byte_count * job_share / demand.job_share
+        free_share -= job_share
+    return byte_count
+
+
 @dataclass(slots=True, eq=False)
 class _Staging:
     lease: LeaseState
@@ -119,6 +136,7 @@ class InputStager:
         self._cache = InputCache(site, slot_count, resources.memory_mib)
         self._memory_bytes = 0
         self._stagings: list[_Staging] = []  # The leases that are staged in steps, in order of priority.
+        self._cache_demands: dict[_Staging, _CacheDemand] = {}  # Of the leases that are not streamed.
         self._fetch_limit = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
         self._stream_limit = asyncio.Semaphore(MAX_CONCURRENT_STREAMS)
 
@@ -160,7 +178,7 @@ class InputStager:
         self._memory_bytes += byte_count * is_in_memory
         servers = contextlib.AsyncExitStack()
         try:
-            is_streamed = not is_spooled and await self._needs_streaming(
+            is_streamed = not is_spooled and not await self._reserve_cache(
                 staging, fetchers.keys() - spooled.keys()
             )
             for (index, name), fetcher in fetchers.items():
@@ -194,6 +212,7 @@ class InputStager:
                 await staging.evict_other_jobs(np.arange(0))
             finally:
                 self._memory_bytes -= byte_count * is_in_memory
+                self._cache_demands.pop(staging, None)
                 self._stagings = [item for item in self._stagings if item is not staging]
                 self._wake_next_lease()
 
@@ -201,16 +220,18 @@ class InputStager:
         slot_count = self._count_concurrent_jobs(lease.grant.resources)
         return slot_count + math.ceil(PREFETCH_SLOT_SHARE * slot_count)
 
-    async def _needs_streaming(self, staging: _Staging, outputs: Collection[_OutputKey]) -> bool:
-        """A command needs files, and a job on the worker's event loop cannot wait for that loop."""
-        lease = staging.lease
-        if lease.stage_spec.command or lease.stage_spec.in_worker:
-            return False
+    async def _reserve_cache(self, staging: _Staging, outputs: Collection[_OutputKey]) -> bool:
+        """Return False if the lease must stream `outputs`."""
+        lease, job_limit = staging.lease, self._compute_job_limit(staging.lease)
         await self._cache.open_directory()
-        peak_bytes = await asyncio.to_thread(
-            staging.count_peak_bytes, outputs, self._compute_job_limit(lease)
-        )
-        return peak_bytes > MAX_STAGED_DISK_SHARE * self._cache.free_bytes
+        peak_bytes = await asyncio.to_thread(staging.count_peak_bytes, outputs, job_limit)
+        demand = _CacheDemand(min(1, len(lease.jobs) / job_limit), peak_bytes)
+        total_bytes = _sum_peak_bytes([demand, *self._cache_demands.values()])
+        # A command needs files, and a job on the worker's event loop cannot wait for that loop.
+        needs_files = lease.stage_spec.command or lease.stage_spec.in_worker
+        if needs_files or total_bytes <= MAX_STAGED_DISK_SHARE * self._cache.free_bytes:
+            self._cache_demands[staging] = demand
+        return staging in self._cache_demands
 
     async def _stage_in_steps(self, staging: _Staging, prefetch_bytes: int) -> None:
         lease = staging.lease

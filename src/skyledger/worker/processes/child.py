@@ -32,7 +32,15 @@ from skyledger.worker.failures import InfrastructureError, OutOfMemoryError, Pro
 from skyledger.worker.observers import get_observer, get_signal_check, get_tracing_context
 from skyledger.worker.processes import fork_server, preloading, supervisor
 from skyledger.worker.processes.environment import build_job_environment
-from skyledger.worker.processes.launches import Exit, Launch, Report, ReportRequest, encode_frame, read_frame
+from skyledger.worker.processes.launches import (
+    Exit,
+    Launch,
+    MemoryLimit,
+    Report,
+    ReportRequest,
+    encode_frame,
+    read_frame,
+)
 from skyledger.worker.processes.logs import LogCapture
 from skyledger.worker.processes.preloading import IMPORT_TIMEOUT_S, Preload
 from skyledger.worker.processes.timeouts import limit_running_time
@@ -123,6 +131,11 @@ class ChildProcess:
             traces_signals,
         )
         self._writer.write(encode_frame(launch))
+
+    def scale_memory_limit(self, job_count: int) -> None:
+        """Allow the program the memory of that many jobs."""
+        if self.resources.memory_mib:
+            self._writer.write(encode_frame(MemoryLimit(job_count * self.resources.memory_mib << 20)))
 
     async def request_report(self, *, ends_job: bool, ignored_paths: Sequence[str] = ()) -> Report:
         """Another task must be in `wait_for_exit`. If the program exits first, this never returns."""

@@ -125,6 +125,9 @@ class FunctionProcess:
         self._calls: dict[int, _PendingCall] = {}
         self._requests = asyncio.Queue[Request]()  # The calls' slots bound the queue's length.
         self._baseline_bytes = 0
+        self._is_generator = stage.style is CallStyle.ASYNC_GENERATOR
+        self._reservation_count = 0  # One for each running call, or for each job of a generator's.
+        self._peak_reservation_count = 1  # The limit never falls, since freed memory may stay resident.
         self._task = context.tasks.create_task(self._run(limit or contextlib.nullcontext()))
 
     @property
@@ -149,6 +152,7 @@ class FunctionProcess:
         call_id, unfinished = next(self._call_ids), asyncio.Future[list[IntArray]]()
         self._calls[call_id] = _PendingCall(check_reply, on_results, unfinished)
         self.job_count += len(batch)
+        self._reservation_count += (reservation_count := len(batch) if self._is_generator else 1)
         common_observation = self._fork_reuse.common_observation if self._fork_reuse else None
         if self._isolates_calls and self.layers:
             self.layers = (*self.layers[:-1], common_observation or _NO_FACTS)
@@ -160,6 +164,7 @@ class FunctionProcess:
         try:
             return await unfinished
         finally:
+            self._reservation_count -= reservation_count
             if self._calls.pop(call_id, None):
                 self._requests.put_nowait(Request(call_id, None))
                 if not self._calls:
@@ -255,6 +260,9 @@ class FunctionProcess:
             while not self._requests.empty() and len(requests) < MAX_REQUESTS_PER_WRITE:
                 requests.append(self._requests.get_nowait())
             timeout.restart(self._config.timeout_s)
+            if self._reservation_count > self._peak_reservation_count:
+                self._peak_reservation_count = self._reservation_count
+                child.scale_memory_limit(self._reservation_count)
             if self._tracing_context and (paths := self._list_input_paths(requests)):
                 await self._request_report(child, ends_job=False, paths=paths)
             await channel.send_message(requests)
@@ -342,7 +350,7 @@ class FunctionProcess:
         if call_id <= 1 or not self._baseline_bytes:  # A new fork reports 0.
             self._baseline_bytes = resident_bytes
         allowed_bytes = self._baseline_bytes + MAX_LEAKED_BYTES
-        if limit_bytes := self.key.resources.memory_mib << 20:
+        if limit_bytes := self._peak_reservation_count * self.key.resources.memory_mib << 20:
             allowed_bytes = min(allowed_bytes, int(MAX_LEAKED_SHARE * limit_bytes))
         return resident_bytes > self._baseline_bytes + allowed_bytes
 

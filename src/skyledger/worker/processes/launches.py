@@ -36,6 +36,12 @@ class ReportRequest(NamedTuple):
     ignored_paths: Sequence[str] = ()  # The own inputs of the calls that follow.
 
 
+class MemoryLimit(NamedTuple):
+    """Replaces `Launch.max_memory_bytes`."""
+
+    max_memory_bytes: int
+
+
 class Report(NamedTuple):
     """What the tracer has seen since its previous report."""
 

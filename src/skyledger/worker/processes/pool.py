@@ -7,7 +7,6 @@ import weakref
 from collections import defaultdict
 from contextlib import AbstractAsyncContextManager, nullcontext
 
-from skyledger.protocol.resources import Resources
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.processes.functions import FunctionProcess, ProcessContext, ProcessKey
 
@@ -56,9 +55,7 @@ class FunctionPool:
         # The jobs of one generator call already share a process, so its calls may on any number of slots.
         is_concurrent_generator = group.is_generator and self._context.slot_count > 1
         is_shared = self._can_share(group) and (self._shares_processes or is_concurrent_generator)
-        # One job's memory limit does not apply to a process with concurrent jobs.
-        memory_mib = 0 if is_shared or group.is_generator else resources.memory_mib
-        key = ProcessKey(pipeline, stage_name, Resources(resources.cores, memory_mib), is_shared)
+        key = ProcessKey(pipeline, stage_name, resources, is_shared)
         if not is_shared:
             return self._take_idle_process(key)
         if (

@@ -4,7 +4,7 @@
 
 1. It sends its pid and the path of a new directory, in which the worker then writes the job's inputs.
 2. It receives a `Launch`, and starts the program with its own stdin, stdout and stderr.
-3. It answers each `ReportRequest` with a `Report`.
+3. It answers each `ReportRequest` with a `Report`, and applies each `MemoryLimit`.
 4. When the program exits or exceeds its memory, it kills the remaining descendants and sends an `Exit`.
    After a success, it first waits for those that write an output.
 5. When the socket closes, at any step, it kills all descendants, removes the directory and exits.
@@ -33,7 +33,14 @@ from skyledger.system.process import exit_with_parent
 from skyledger.system.procfs import has_reaped_children, maximize_oom_score
 from skyledger.worker.processes.forks import adopt_orphans, fork_process, has_children, kill_descendants
 from skyledger.worker.processes.group_guard import GroupGuard
-from skyledger.worker.processes.launches import Exit, Launch, ReportRequest, encode_frame, receive_frame
+from skyledger.worker.processes.launches import (
+    Exit,
+    Launch,
+    MemoryLimit,
+    ReportRequest,
+    encode_frame,
+    receive_frame,
+)
 from skyledger.worker.processes.memory import do_descendants_exceed
 from skyledger.worker.processes.tracing import TracedProgram
 from skyledger.worker.processes.writers import find_open_output
@@ -163,9 +170,9 @@ class _Monitor:
 
     def wait_for_exit(self) -> Exit:
         """Raises `ConnectionError` if the socket closes first."""
-        limit_bytes = self._launch.max_memory_bytes
         try:
             while not self._outcome:
+                limit_bytes = self._launch.max_memory_bytes
                 if limit_bytes and do_descendants_exceed(os.getpid(), limit_bytes):
                     self._outcome = Exit(-signal.SIGKILL, has_exceeded_memory=True)
                 else:
@@ -231,9 +238,12 @@ class _Monitor:
                 self._outcome = Exit(os.waitstatus_to_exitcode(status), usage.ru_maxrss >> 10)
         return True
 
-    def _answer_request(self, request: ReportRequest | None) -> None:
+    def _answer_request(self, request: ReportRequest | MemoryLimit | None) -> None:
         if request is None:
             raise ConnectionResetError
+        if isinstance(request, MemoryLimit):
+            self._launch = self._launch._replace(max_memory_bytes=request.max_memory_bytes)
+            return
         assert self._traced is not None
         report = self._traced.take_report(ends_job=request.ends_job)
         self._traced.recorder.ignore_paths(request.ignored_paths)
