@@ -324,6 +324,20 @@ def test_unobserved_results_refuse_a_release_unless_an_earlier_build_submitted_t
 
 @mock.patch("skyledger.registry.software.MAX_RECORD_COUNT", 5)
 @simulate_cluster(**ONLY_LYRA | {"slot_count": 1})
+async def test_summaries_show_a_conflict_of_a_file_that_several_jobs_read(cluster):
+    def describe_job(worker):
+        job_numbers.append(len(job_numbers))
+        return {("content", f"/raw/{job_numbers[-1]}"): "0", ("content", "/flat"): str(len(job_numbers) > 20)}
+
+    job_numbers = []
+    with add_facts(describe_job):
+        await run_campaign(cluster, "a", build_plan(cluster))
+    with pytest.raises(ReleaseRefusedError, match="/flat differs"):
+        await publish_release(cluster.operators[LYRA])
+
+
+@mock.patch("skyledger.registry.software.MAX_RECORD_COUNT", 5)
+@simulate_cluster(**ONLY_LYRA | {"slot_count": 1})
 async def test_site_with_too_many_records_gets_summaries_that_still_show_a_conflict(cluster):
     def describe_job(worker):
         is_late = len(job_numbers) > 20 and len(job_numbers) % 2

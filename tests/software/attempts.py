@@ -16,6 +16,7 @@ import pytest
 from skyledger.software.checks import AttemptChecker
 from skyledger.software.conflicts import ConflictDetector
 from skyledger.software.context import Context, build_roots
+from skyledger.software.evaluation import JOB_DIRECTORY_PREFIX
 from skyledger.software.observations import Observation
 from skyledger.software.recorder import Recorder
 from skyledger.software.records import Record
@@ -123,6 +124,7 @@ class Site:
         self.unchecked = ()
         self.environment = None
         self.concealed_digests = frozenset()
+        self.launcher = []  # The arguments before each job's own.
 
     def build_context(self):
         roots = build_roots(self.pipeline_directory, self.variables)
@@ -149,8 +151,11 @@ class Site:
         text = PYTHON_HEADER + source[3:] if is_python else source
         if not path.exists() or path.read_text() != text:
             path.write_text(text)
-        arguments = [sys.executable if is_python else "bash", str(path), str(job_number)]
-        with tempfile.TemporaryDirectory() as scratch, _act_on_pause(Path(scratch), on_pause):
+        arguments = [*self.launcher, sys.executable if is_python else "bash", str(path), str(job_number)]
+        with (
+            tempfile.TemporaryDirectory(prefix=JOB_DIRECTORY_PREFIX) as scratch,
+            _act_on_pause(Path(scratch), on_pause),
+        ):
             return run_attempt(self.build_context(), arguments, scratch, **options)
 
 

@@ -52,7 +52,7 @@ class Trial(NamedTuple):
 
     def is_stale_reuse(self, omitted_aspect=None):
         facts = {key: value for key, value in self.record.facts.items() if key[0] != omitted_aspect}
-        context = Context({}, {}) if omitted_aspect == "variable" else self.context
+        context = Context(self.context.roots, {}) if omitted_aspect == "variable" else self.context
         return self.has_other_output and not find_stale_fact(Record(facts), context)
 
 
@@ -62,6 +62,7 @@ class Tree:
     def __init__(self, directory):
         self.root, self.scratch_directory = directory / "root", directory / "scratch"
         self.variables = {"PATH": "/usr/bin:/bin", "A": "1"}
+        self.roots = {"{home}": f"{self.root}/d/e"}
         remove_tree(self.root)
         (self.root / "d/e").mkdir(parents=True)
         (self.root / "l").symlink_to("d")
@@ -98,15 +99,17 @@ class Tree:
     def run_trial(self, script, change):
         """Return None if the attempt was discarded or its record is opaque, as after it has linked a link."""
         arguments = ["bash", "-c", f"exec 2>/dev/null; {script}; echo $?"]
-        attempt = run_attempt(Context({}, dict(self.variables)), arguments, self._reset_scratch_directory())
+        attempt = run_attempt(
+            Context(self.roots, dict(self.variables)), arguments, self._reset_scratch_directory()
+        )
         assert attempt.output == self._run_untraced(arguments), script
         if attempt.discard_reasons or attempt.record.list_opaque_facts():
             return None
-        assert not find_stale_fact(attempt.record, Context({}, self.variables)), script
+        assert not find_stale_fact(attempt.record, Context(self.roots, self.variables)), script
         assert not list_conflicts(attempt.record), script
         description = f"{script} after {change()}"
         has_other_output = self._run_untraced(arguments) != attempt.output
-        return Trial(description, attempt.record, Context({}, self.variables), has_other_output)
+        return Trial(description, attempt.record, Context(self.roots, self.variables), has_other_output)
 
     def _run_untraced(self, arguments):
         directory = self._reset_scratch_directory()
@@ -206,6 +209,7 @@ WITNESSES = {
     "writable": ("", "[ -w ROOT/a ]", "chmod 400 a"),
     "searchable": ("", "[ -x ROOT/d ]", "chmod 600 d"),
     "attributes": ("", f"{PYTHON} -c 'import os; print(os.listxattr(\"ROOT/a\"))'", SET_ATTRIBUTE),
+    "empty": ("", "[ -d ROOT/d/e/.config ] && cat ROOT/d/e/.config/a", "mkdir d/e/.config; cp a d/e/.config"),
     "variable": ("", "echo $A", ""),
 }
 

@@ -301,7 +301,7 @@ def test_first_use_of_astropy_configuration_gives_no_other_record(site):
     (site.root / "other").mkdir()
     assert site.list_stale_names(attempt) == []
     site.write_files({"other/.astropy/config/astropy.cfg": ""})
-    assert site.list_stale_names(attempt) == ["{home}/.astropy/config/astropy.cfg"]
+    assert site.list_stale_names(attempt) == ["{home}/.astropy/config", "{home}/.astropy/config/astropy.cfg"]
 
 
 def test_moved_pipeline_directory_is_reused(site):
@@ -319,6 +319,80 @@ def test_too_many_facts_are_opaque_but_keep_the_own_files(site, monkeypatch):
     assert "external_inputs" in dict(attempt.record.list_opaque_facts())["record limit"]
     assert "{pipeline}/a" in attempt.record.list_files()
     assert len(attempt.observation.facts) < 150
+
+
+def test_too_many_facts_keep_the_contents_for_the_release(site, monkeypatch):
+    for module in (collection, records):
+        monkeypatch.setattr(module, "MAX_FACT_COUNT", 100)
+    attempts = []
+    for text in "12":
+        site.write_files({"flat": text})
+        attempts.append(site.run_job("for i in {1..300}; do [ -e $ROOT/$i ]; done; cat $ROOT/flat"))
+    assert list_conflicts(*(item.record for item in attempts)) == [f"{site.root}/flat"]
+
+
+def test_record_of_an_earlier_version_is_compared_but_not_reused(site):
+    attempt = site.run_job("true")
+    earlier = records.Record(
+        {key: value for key, value in attempt.record.facts.items() if key[0] != "version"}
+    )
+    assert find_stale_fact(earlier, site.build_context()).name == "record"
+    assert list_conflicts(earlier, attempt.record) == site.list_stale_names(attempt) == []
+
+
+def test_moved_pipeline_is_not_reused_if_a_script_has_its_absolute_path(site):
+    site.write_files({"pipeline/gain": "1"})
+    attempt = site.run_job(f"cat {site.pipeline_directory}/gain")
+    assert site.list_stale_names(attempt) == []
+    site.pipeline_directory = shutil.copytree(site.pipeline_directory, site.root / "moved")
+    assert site.list_stale_names(attempt) == ["pipeline_path"]
+
+
+@pytest.mark.parametrize(("variables", "is_fact"), [({}, True), ({"SLURM_JOB_ID": "20417"}, False)])
+def test_directory_of_a_written_file_is_a_fact_unless_it_is_a_pilots(site, variables, is_fact):
+    site.variables |= variables
+    (directory := site.root / "scratch.20417").mkdir()
+    attempt = site.run_job(f"echo 1 > {directory}/qa || echo skipped")
+    shutil.rmtree(directory)
+    assert site.list_stale_names(attempt) == [str(directory)] * is_fact
+
+
+def test_job_that_has_waited_for_a_lock_agrees_with_one_that_has_not(site):
+    source = f"until mkdir $ROOT/lock 2> /dev/null; do {PAUSE}; done; rmdir $ROOT/lock"
+    first = site.run_job(source)
+    (site.root / "lock").mkdir()
+    second = site.run_job(source, lambda _: (site.root / "lock").rmdir())
+    assert second.discard_reasons == site.list_stale_names(second) == []
+    assert list_conflicts(first.record, second.record) == []
+
+
+@pytest.mark.parametrize("rewrite", ["echo 2 > $ROOT/work", "rm $ROOT/work; echo 2 > $ROOT/work"])
+def test_file_that_another_job_rewrites_before_it_is_read_back_discards_the_attempt(site, rewrite):
+    def run_other_job(_):
+        script = (
+            f"from tests.software.attempts import *; Site(Path('{site.root}/other')).run_job({rewrite!r})"
+        )
+        subprocess.run([sys.executable, "-c", script.replace("$ROOT", str(site.root))], check=True)
+
+    (site.root / "other").mkdir()
+    attempt = site.run_job(f"echo 1 > $ROOT/work; {PAUSE}; cat $ROOT/work", run_other_job)
+    assert (attempt.output, attempt.discard_reasons) == ("2\n", [f"{site.root}/work"])
+
+
+def test_file_that_a_job_overwrites_and_reads_back_prevents_only_reuse(site):
+    first, second = (
+        site.run_job("echo $1 > $ROOT/work; cat $ROOT/work", job_number=number) for number in (1, 2)
+    )
+    assert (second.discard_reasons, list_conflicts(first.record, second.record)) == ([], [])
+    assert (site.list_stale_names(first), site.list_stale_names(second)) == ([], [f"{site.root}/work"])
+
+
+def test_file_that_another_process_puts_in_the_jobs_temporary_directory_prevents_reuse(site):
+    site.variables["TMPDIR"] = str(site.root)
+    attempt = site.run_job(
+        f"mkdir $ROOT/cache; {PAUSE}; cat $ROOT/cache/flat", lambda _: site.write_files({"cache/flat": "1"})
+    )
+    assert site.list_stale_names(attempt) == [f"{site.root}/cache/flat"]
 
 
 def test_data_under_the_bytecode_prefix_is_recorded(site):
@@ -339,7 +413,18 @@ def test_data_under_the_bytecode_prefix_is_recorded(site):
         ({"ENVIRONMENT": "test"}, {"ENVIRONMENT": "production"}, None, "env.ENVIRONMENT"),
         ({"COLUMNS": "ra,dec"}, {"COLUMNS": "ra"}, None, "env.COLUMNS"),
         ({"TEMP": "-100"}, {"TEMP": "-95"}, None, "env.TEMP"),
-        ({"HOST": "a"}, {"HOST": "b"}, ("HOST",), "env.HOST"),
+        ({"HOST": "a", "HOSTNAME": "a"}, {"HOST": "b", "HOSTNAME": "b"}, ("HOST",), "env.HOST"),
+        ({"HOST": "database-1"}, {"HOST": "database-2"}, None, "env.HOST"),
+        *(
+            ({name: "1"}, {name: "2"}, None, f"env.{name}")
+            for name in ("LSF_FWHM", "PBS_ANGLE", "HYDRA_FIELD")
+        ),
+        (
+            {"LSB_JOBID": "1", "LSF_VERSION": "1"},
+            {"PBS_JOBID": "2", "PBS_O_HOST": "a.b", "HOST": "a"},
+            None,
+            None,
+        ),
         ({"ENVIRONMENT": "BATCH", "TMP": "/a"}, {"WINDOW": "1", "STY": "7", "COLUMNS": "80"}, None, None),
     ],
 )

@@ -8,10 +8,11 @@ from skyledger.software.observations import Observation, merge_observations
 from tests.software.attempts import PAUSE, list_conflicts, requires_tracing
 
 
-def run_polling_jobs(site, name, probe_count, suffix="true", contents=""):
+def run_polling_jobs(site, name, probe_count, suffix="true", contents="", alternative="false"):
     """Return the attempts before, during and after the creation of the file, with one worker's records."""
     probes = " || ".join([f"[ -e $ROOT/{name} ]"] * probe_count)
-    source = f"{probes} || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}; [ -e $ROOT/{name} ] && {suffix}"
+    wait = f"{probes} || {{ [ $1 = 1 ] && {{ {PAUSE}; }}; }}"
+    source = f"{alternative} && exit; {wait}; [ -e $ROOT/{name} ] && {suffix}"
     early = site.run_job(source, job_number=2)
     straddling = site.run_job(source, lambda _: site.write_files({name: contents}))
     attempts, checker = (early, straddling, site.run_job(source)), AttemptChecker(site.build_context())
@@ -21,7 +22,7 @@ def run_polling_jobs(site, name, probe_count, suffix="true", contents=""):
 
 
 @requires_tracing
-@pytest.mark.parametrize("arguments", [(1,), (16, "[ -e $ROOT/flag ]"), (16, "true", "1")], ids=str)
+@pytest.mark.parametrize("arguments", [(1,), (16,), (16, "[ -e $ROOT/flag ]"), (16, "true", "1")], ids=str)
 def test_flag_that_appears_discards_the_attempt_and_is_a_conflict(site, arguments):
     early, straddling, late = run_polling_jobs(site, "flag", *arguments)
     expected = [f"{site.root}/flag"]
@@ -31,7 +32,10 @@ def test_flag_that_appears_discards_the_attempt_and_is_a_conflict(site, argument
 
 @requires_tracing
 def test_marker_keeps_the_release_unless_a_job_reads_it(site):
-    early, polling, late = run_polling_jobs(site, "ready", 3)
+    """Each job waits for `ready`, or for its own file."""
+    site.write_files({"ready-2": ""})
+    alternative = "{ [ -e $ROOT/ready ] || [ -e $ROOT/ready-$1 ]; }"
+    early, polling, late = run_polling_jobs(site, "ready", 3, alternative=alternative)
     assert polling.discard_reasons == site.list_stale_names(early) == [path := f"{site.root}/ready"]
     assert list_conflicts(early.record, late.record) == list_conflicts(late.record, early.record) == []
     assert path in list_conflicts(early.record, late.record, site.run_job("cat $ROOT/ready").record)

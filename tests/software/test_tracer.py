@@ -307,3 +307,13 @@ def test_numbers_of_waiting_calls_are_those_of_the_kernel_headers():
     numbers = X86_64_WAITING_CALLS | X86_64_TRANSFER_CALLS
     lines = ["#include <asm/unistd_64.h>", *(f"{name}=__NR_{name}" for name in numbers)]
     assert preprocess("\n".join(lines)).split() == [f"{name}={number}" for name, number in numbers.items()]
+
+
+@requires_namespaces
+@pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="/dev/fuse is unavailable")
+def test_tracer_never_waits_for_a_containers_filesystem(site):
+    """Its server may be a stopped tracee. This one has none, and ends with the job."""
+    mount = "mount -ci -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 image image"
+    script = f"mkdir image; exec 3<> /dev/fuse; {mount}; timeout -s KILL 0.2 cat image/a/b; echo $?"
+    attempt = site.run_job(f"exec 2> /dev/null; {UNSHARE} sh -c '{script}'")
+    assert (attempt.output, attempt.discard_reasons) == ("137\n", [])

@@ -1,8 +1,11 @@
 """The worker hashes, checks and records the files that a stage declares."""
 
 import hashlib
+import os
+import stat
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -11,6 +14,8 @@ from msgspec import structs
 
 from skyledger.pipeline import BatchResult
 from skyledger.specs.pipeline import ExternalInputSpec
+from skyledger.system import file_versions
+from skyledger.worker import external_inputs
 from tests.worker.site import IMAGE_BLOCK, FakeSite, list_detectors
 
 
@@ -79,3 +84,17 @@ def test_a_missing_or_changing_file_fails_only_its_job(create_site, tmp_path):
     assert site.list_done_jobs() == [2, 3]
     assert messages[0].startswith("external_inputs.raw: [Errno 2] No such file")
     assert messages[1].endswith("changed while the job ran")
+
+
+def test_file_in_an_image_is_read_again_although_its_version_is_equal(tmp_path, monkeypatch):
+    """A reproducible build of a squashfs image keeps inodes and times, and reports the mtime as the ctime."""
+    status = SimpleNamespace(
+        st_mode=stat.S_IFREG, st_dev=0, st_ino=2, st_size=1, st_mtime_ns=0, st_ctime_ns=0
+    )
+    monkeypatch.setattr(external_inputs, "os", SimpleNamespace(**vars(os) | {"stat": lambda _: status}))
+    monkeypatch.setattr(file_versions, "read_filesystem_type", lambda _: "squashfs")
+    (path := tmp_path / "flat").write_text("1")
+    record = (hasher := external_inputs.FileHasher()).hash_file(str(path)).record
+    assert hasher.has_contents(str(path), record)
+    path.write_text("2")
+    assert not hasher.has_contents(str(path), record)

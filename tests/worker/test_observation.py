@@ -6,6 +6,7 @@ import hashlib
 import os
 import shutil
 import sqlite3
+from pathlib import Path
 
 import pytest
 import uvloop
@@ -236,6 +237,20 @@ def test_new_rows_in_a_database_that_the_import_has_opened_discard_the_attempt(
     site = install_function(body, header=header, shares_module_state=True)
     uvloop.run(add_row())
     assert site.list_done_jobs() == [0] and f"{path}-wal" in list_problems(site)[0]
+
+
+def test_record_has_a_file_that_an_earlier_job_left_in_the_imports_directory(install_function, request):
+    async def run_leases():
+        async with site.start_worker(1):
+            for job in range(2):
+                await run_job(site, job)
+
+    prefix = f"cache-{os.getpid()}-"
+    request.addfinalizer(lambda: list(map(shutil.rmtree, Path("/dev/shm").glob(f"{prefix}*"))))
+    header = f"import tempfile; PATH = pathlib.Path(tempfile.mkdtemp('', '{prefix}', '/dev/shm'), 'flat')"
+    site = install_function("PATH.exists() or PATH.write_text('1'); PATH.read_text()", header=header)
+    uvloop.run(run_leases())
+    assert any(prefix in name for name in list_records(site)[1].list_files())
 
 
 def test_patch_jobs_with_different_inputs_have_one_record(install_function):

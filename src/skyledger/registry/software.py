@@ -10,7 +10,7 @@ from skyledger.protocol.software import RecordDetail, SoftwareUse
 from skyledger.software.records import MAX_RECORD_COUNT
 from skyledger.specs.stored import StoredArray
 
-MAX_SUMMARY_COUNT = 1000  # Beyond `MAX_RECORD_COUNT`.
+MAX_SUMMARY_COUNT = 10_000  # Beyond `MAX_RECORD_COUNT`. Each detector and band may have its own flat field.
 
 
 class SoftwareState(StoredArray):

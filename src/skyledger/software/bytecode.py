@@ -47,6 +47,8 @@ class BytecodeRule:
     def record_read(self, pid: int, path: str, descriptor_path: str | None) -> None:
         """The importer calls `stat` on a source, and then opens its bytecode. None means that this failed."""
         if not (match := _BYTECODE_NAME.fullmatch(os.path.basename(path))):
+            if descriptor_path and path.endswith(".pyc"):  # No importer has chosen it.
+                self._get_collector().add_bytecode(path, descriptor_path)
             return
         directory = path
         while self._cache_prefixes and (directory := directory.rpartition("/")[0]):

@@ -5,7 +5,7 @@ import struct
 from typing import NamedTuple
 
 from skyledger.software.kernel import Tracee
-from skyledger.software.system_calls import AT_FDCWD, Architecture, SystemCall
+from skyledger.software.system_calls import AT_FDCWD, AT_SYMLINK_NOFOLLOW, Architecture, SystemCall
 from skyledger.system.file_versions import FileVersion
 
 # The mask, mode, inode and size, then the ctime and mtime.
@@ -20,7 +20,7 @@ class PathCall(NamedTuple):
     path: str
     flags: int
     follows_link: bool  # Whether the path ended with a slash.
-    creates_file: bool  # Whether it opens a file that did not exist, without `O_EXCL` or `O_TRUNC`.
+    creates_file: bool  # Whether it opens a file that did not exist.
 
 
 class FileStatus(NamedTuple):
@@ -30,23 +30,42 @@ class FileStatus(NamedTuple):
 
 def decode_call(tracee: Tracee, kind: SystemCall, arguments: tuple[int, ...], text: str) -> PathCall:
     """Call at the entry. `text` is the path as the tracee has passed it."""
-    path = tracee.qualify_path(
-        text, AT_FDCWD if kind.directory_index is None else arguments[kind.directory_index]
-    )
     flags = kind.fixed_flags if kind.flags_index is None else arguments[kind.flags_index]
     if kind.name == "openat2":
         flags = int.from_bytes(tracee.read_memory(flags, 8), "little")
-    may_create = kind.operation == "open" and flags & (os.O_CREAT | os.O_EXCL | os.O_TRUNC) == os.O_CREAT
-    return PathCall(
-        kind, arguments, path, flags, text.endswith(("/", "/.")), may_create and not os.path.lexists(path)
+    has_final_slash = text.endswith(("/", "/."))
+    path = tracee.qualify_path(
+        text,
+        AT_FDCWD if kind.directory_index is None else arguments[kind.directory_index],
+        follows_link=has_final_slash or _follows_link(kind.operation, flags),
     )
+    may_create = kind.operation == "open" and flags & os.O_CREAT
+    creates_file = may_create and (flags & os.O_EXCL or not os.path.lexists(path))
+    return PathCall(kind, arguments, path, flags, has_final_slash, bool(creates_file))
+
+
+def _follows_link(operation: str, flags: int) -> bool:
+    if operation == "open":
+        return not flags & (os.O_NOFOLLOW | os.O_EXCL)
+    if operation == "stat":
+        return not flags & AT_SYMLINK_NOFOLLOW
+    return operation in ("probe", "chdir", "execute")
+
+
+def get_creation_mode(call: PathCall) -> int:
+    """Return the permissions that a call which creates `call.path` asks for."""
+    if call.kind.name in ("symlink", "symlinkat", "openat2"):
+        return 0o777
+    return call.arguments[(call.kind.flags_index or call.kind.path_index or 0) + 1]
 
 
 def read_new_path(tracee: Tracee, call: PathCall) -> str:
     """Return the second path of a `rename` or `link`."""
     index = call.kind.extra_index
     directory_argument = AT_FDCWD if call.kind.directory_index is None else call.arguments[index - 1]
-    return tracee.qualify_path(tracee.read_string(call.arguments[index]), directory_argument)
+    return tracee.qualify_path(
+        tracee.read_string(call.arguments[index]), directory_argument, follows_link=False
+    )
 
 
 def read_file_status(tracee: Tracee, call: PathCall, architecture: Architecture) -> FileStatus | None:

@@ -17,7 +17,16 @@ from skyledger.software.digests import ANY_LINK_COUNT, FileHasher, HashedFile
 from skyledger.software.markers import list_polled_names
 from skyledger.software.observations import Observation, add_facts
 from skyledger.software.recent import RecentSet
-from skyledger.software.records import Facts, Record, build_record, format_name, is_own_name
+from skyledger.software.records import (
+    LOCATION_KEY,
+    MAX_FACT_COUNT,
+    PIPELINE_LABEL,
+    Facts,
+    Record,
+    build_record,
+    format_name,
+    is_own_name,
+)
 from skyledger.system.file_versions import get_file_version
 from skyledger.system.mounts import list_immutable_devices, list_network_devices
 
@@ -27,6 +36,7 @@ CLOSED_FILES_PER_INTERVAL = 200  # More files are checked less often, which boun
 MOUNT_TABLE_INTERVAL_S = 60
 MAX_CACHED_RECORD_COUNT = 32
 MAX_POLLED_NAME_COUNT = 4096
+MAX_SEARCHED_BYTES = 1 << 20  # Of each of the pipeline's own files.
 
 
 class _Layer(NamedTuple):
@@ -49,6 +59,7 @@ class AttemptChecker:
         self._context = context
         self._concealer = ValueConcealer(context, is_submitted)
         self._hasher = FileHasher()
+        self._has_pipeline_path = functools.lru_cache(MAX_FACT_COUNT)(self._search_own_file)
         self._lock = threading.Lock()
         self._layers = weakref.WeakKeyDictionary[Observation, _Layer]()
         self._merged_facts: dict[tuple[bytes, ...], _MergedFacts] = {}
@@ -81,12 +92,27 @@ class AttemptChecker:
                 facts |= {
                     ("polled", name): "" for name in self._polled_names if facts.get(("size", name)) == "0"
                 }
-                facts |= build_alias_facts(facts, self._context)
+                facts |= build_alias_facts(facts, self._context) | self._build_location_facts(facts)
                 merged = _MergedFacts(build_record(self._concealer.conceal_values(facts)), changed_names)
             self._merged_facts[key] = merged
             if len(self._merged_facts) > MAX_CACHED_RECORD_COUNT:
                 del self._merged_facts[next(iter(self._merged_facts))]
         return merged
+
+    def _build_location_facts(self, facts: Facts) -> Facts:
+        """A job whose script has the pipeline's absolute path reads that directory even after a move."""
+        files = [(name, value) for (aspect, name), value in facts.items() if aspect == "content"]
+        is_fixed = any(self._has_pipeline_path(*file) for file in files if is_own_name(file[0]))
+        return {LOCATION_KEY: self._context.hash_pipeline_path()} if is_fixed else {}
+
+    def _search_own_file(self, name: str, _digest: str) -> bool:
+        try:
+            with open(self._context.expand_label(name), "rb") as file:
+                text = os.fsdecode(file.read(MAX_SEARCHED_BYTES))
+        except OSError:
+            return False
+        root = self._context.roots.get(PIPELINE_LABEL)
+        return root is not None and any(path in text for path in (root, os.path.realpath(root)))
 
     def _check_observation(self, observation: Observation) -> str | None:
         if path := next((item for item in observation.empty_log_paths if not is_empty_log(item)), None):

@@ -14,10 +14,18 @@ from skyledger.software.evaluation import (
     evaluate_fact,
     hash_bytecode,
 )
-from skyledger.software.exclusions import CREATED_DIRECTORIES
+from skyledger.software.exclusions import CONFIGURATION_PREFIXES, CREATED_DIRECTORIES
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
-from skyledger.software.records import ABSENT, MAX_FACT_COUNT, OWN_LABELS, Facts, is_own_name
+from skyledger.software.records import (
+    ABSENT,
+    MAX_FACT_COUNT,
+    OVERSIZE_CAUSE,
+    OWN_LABELS,
+    Facts,
+    build_overflow_record,
+    is_own_name,
+)
 from skyledger.system.file_versions import read_file_version
 
 MAX_HASHED_BYTES = 64 << 30  # The job waits while its file is hashed.
@@ -44,15 +52,16 @@ class FactCollector:
         self._has_hard_link = False
         self._touched_paths: set[str] = set()  # Only their ctime has changed between two reads.
         self._created_paths: set[str] = set()  # An existing file or link would have stayed as it was.
+        self._lock_paths: dict[str, bool] = {}  # Whether the attempt has found it taken since.
         self._modified_directories: set[str] = set()
         self._log_paths: set[str] = set()
         self._roles: dict[str, str] = {}
 
     def get_name(self, path: str) -> str:
-        """Return "" if `path` is no fact. Past the limit, only the pipeline's own files still are."""
+        """Return "" if `path` is no fact. Far past the limit, only the pipeline's own files still are."""
         if (name := self._names.get(path)) is None:
             name = self._selector.select_name(path)
-            if len(self._facts) > MAX_FACT_COUNT and not is_own_name(name):
+            if len(self._facts) > 2 * MAX_FACT_COUNT and not is_own_name(name):
                 return ""
             if len(self._names) <= MAX_FACT_COUNT:
                 self._names[path] = name
@@ -64,6 +73,8 @@ class FactCollector:
     def add_fact(self, aspect: str, path: str, value: str | None = None) -> None:
         """Without `value`, the fact is evaluated now."""
         if not (name := self.get_name(path)):
+            return
+        if aspect != "content" and self._is_full() and not is_own_name(name):  # A summary keeps contents.
             return
         if value is None:
             value = evaluate_fact(aspect, path, self._context, self._hasher)
@@ -80,9 +91,26 @@ class FactCollector:
             else:
                 self._changed_names.add(name)
 
+    def _is_full(self) -> bool:
+        """The record is then opaque, even if the job removes the paths of most facts."""
+        if is_full := len(self._facts) > MAX_FACT_COUNT:
+            self._facts |= build_overflow_record(OVERSIZE_CAUSE).facts
+        return is_full
+
+    def add_absence(self, path: str) -> None:
+        """A library may create its directory on first use, and looks for no file in an absent one."""
+        if (name := self.get_name(path)) in CREATED_DIRECTORIES:
+            self._facts["empty", name] = "True"
+        self.add_fact("type", path, ABSENT)
+
+    def add_first_contents(self, path: str) -> None:
+        """The attempt itself may change the file later."""
+        if self.get_value("content", path) is None:
+            self.add_fact("content", path)
+
     def add_input_link(self, aspect: str, path: str) -> None:
         """The attempt has read the target of the symbolic link `path`, which `get_name` omits."""
-        if len(self._facts) <= MAX_FACT_COUNT and (name := self._selector.select_link_name(path)):
+        if not self._is_full() and (name := self._selector.select_link_name(path)):
             self._facts.setdefault((aspect, name), evaluate_fact(aspect, path, self._context, self._hasher))
 
     def add_identity(self, first_path: str, second_path: str) -> None:
@@ -93,7 +121,7 @@ class FactCollector:
             self.add_fact(IDENTITY_PREFIX + first_name, paths[second_name])
 
     def add_opaque_fact(self, name: str, cause: str) -> None:
-        if len(self._facts) <= MAX_FACT_COUNT:
+        if not self._is_full():
             self._facts.setdefault(("opaque", name), cause)
 
     def add_opaque_path(self, path: str, cause: str) -> None:
@@ -152,6 +180,7 @@ class FactCollector:
 
     def note_written_path(self, path: str) -> None:
         self._selector.add_written_path(path)
+        self._lock_paths.pop(path, None)
         self.forget_version(path)
 
     def note_created_path(self, path: str) -> None:
@@ -159,6 +188,14 @@ class FactCollector:
         self.note_written_path(path)
         if len(self._created_paths) < MAX_FACT_COUNT:
             self._created_paths.add(path)
+
+    def note_lock_path(self, path: str) -> None:
+        """The attempt could create `path`, perhaps after a wait, and has removed it again."""
+        self._lock_paths[path] = False
+
+    def note_existing_path(self, path: str) -> None:
+        if path in self._lock_paths:
+            self._lock_paths[path] = True
 
     def forget_version(self, path: str) -> None:
         """The attempt itself has changed the file's version."""
@@ -174,6 +211,7 @@ class FactCollector:
         self._settle_linked_paths()
         self._settle_writable_paths()
         self._settle_written_paths(written_paths)
+        self._add_configuration_directories(written_paths)
         self._add_linked_own_files()
         qualify_name = functools.cache(_qualify_directory)
         for path, role in self._roles.items():
@@ -245,16 +283,17 @@ class FactCollector:
             if not (name := self.get_name(path)):
                 continue
             self._facts.pop(("size", name), None)
-            if not (exists := os.path.lexists(path)):
+            if not (exists := path not in self._lock_paths and os.path.lexists(path)):
                 removed_names.add(name)
             is_revisited = exists and path in self._created_paths and path in self._selector.revisited_paths
             if is_revisited or self._facts.get(("type", name)) == ABSENT:
                 for aspect in ("type", "link"):
                     self._facts.pop((aspect, name), None)
-                if exists or not self._selector.is_temporary(path):
+                if exists or not (path in self._lock_paths or self._selector.is_temporary(path)):
                     self._add_final_state(path)
                 if exists and is_own_name(name):
                     self._facts["written", name] = ""
+        self._settle_lock_paths()
         if removed_names:  # The entries of the attempt's own temporary directory are no facts.
             self._facts = {
                 (aspect, name): value
@@ -262,6 +301,25 @@ class FactCollector:
                 if aspect == "content"
                 or not _has_ancestor(f"{name}/" if aspect == "names" else name, removed_names)
             }
+
+    def _settle_lock_paths(self) -> None:
+        """Another job may have held the lock before, or hold it by now."""
+        for path, is_taken in self._lock_paths.items():
+            if not (name := self.get_name(path)):
+                continue
+            for aspect in ("size", "link", "written"):
+                self._facts.pop((aspect, name), None)
+            self._facts["type", name] = ABSENT
+            (self._changed_names.add if is_taken else self._changed_names.discard)(name)
+
+    def _add_configuration_directories(self, written_paths: list[str]) -> None:
+        """A file in one contradicts an attempt that found the directory absent, unless that wrote it."""
+        for path in (*filter(os.path.isfile, written_paths), *self._read_files):
+            if (name := self.get_name(path)).startswith(CONFIGURATION_PREFIXES):
+                for directory in (item for item in CREATED_DIRECTORIES if name.startswith(f"{item}/")):
+                    if path in self._read_files and self._facts.get(("empty", directory)) == "True":
+                        self._changed_names.add(name)
+                    self._facts["empty", directory] = "False"
 
     def _add_final_state(self, path: str) -> None:
         self.add_fact("type", path)

@@ -14,12 +14,15 @@ from skyledger.software.records import (
     ENVIRONMENT_KEY,
     PACKAGE_LABEL,
     PIPELINE_LABEL,
+    RECORD_VERSION,
     UNOBSERVED_KEY,
+    VERSION_KEY,
     Facts,
     Record,
     conceal_digest,
 )
 
+_PILOT_VARIABLE = re.compile("TE?MP|SCRATCH|JOB_?ID")
 _VARIABLE_PLACEHOLDER = re.compile(r"\{env\.([^/{}]+)\}")  # See `concealment`.
 
 
@@ -64,8 +67,9 @@ class Context:
 
     @cached_property
     def declared_facts(self) -> Facts:
-        """The facts that need no observation: the variables and the declared environment."""
+        """The facts that need no observation: the version, the variables and the declared environment."""
         facts = {} if self.environment is None else {ENVIRONMENT_KEY: self.environment}
+        facts[VERSION_KEY] = RECORD_VERSION
         for variable, value in self.variables.items():
             name = f"env.{variable}"
             is_fact = variable in self.declared_variables or not is_system_variable(variable, self.variables)
@@ -73,6 +77,23 @@ class Context:
                 text = f"{variable}={':'.join(map(self.label_path, value.split(':')))}"
                 facts["variable", name] = hmac.digest(self.key, os.fsencode(text), "sha256")[:16].hex()
         return facts
+
+    def is_pilot_path(self, path: str) -> bool:
+        """Whether `path` contains a value that differs between pilots, so that a later one will lack it."""
+        return any(value in path for value in self._pilot_values)
+
+    def hash_pipeline_path(self) -> str:
+        return hmac.digest(self.key, os.fsencode(self.roots.get(PIPELINE_LABEL, "")), "sha256")[:16].hex()
+
+    @cached_property
+    def _pilot_values(self) -> list[str]:
+        return [
+            normalize_value(value)
+            for variable, value in self.variables.items()
+            if ("variable", f"env.{variable}") not in self.declared_facts
+            and (_PILOT_VARIABLE.search(variable) or self.find_unchecked_pattern(f"env.{variable}"))
+            and normalize_value(value) not in ("", "tmp")
+        ]
 
     def build_unobserved_record(self, cause: str) -> Record:
         return Record({**self.declared_facts, UNOBSERVED_KEY: cause})

@@ -11,14 +11,14 @@ from collections.abc import Iterable, Mapping
 from skyledger.software.context import Context
 from skyledger.software.databases import is_empty_log
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher
-from skyledger.software.exclusions import DISTRIBUTION_PATH
+from skyledger.software.exclusions import DISTRIBUTION_PATH, FIXED_EXCLUSIONS
 from skyledger.software.records import ABSENT, is_own_name
 
 ACCESS_MODES = {"readable": os.R_OK, "writable": os.W_OK, "searchable": os.X_OK}
 # The entries that each kind of listing includes, by the end of their names.
 LISTING_SUFFIXES = {"names": ("",), "pth_files": (".pth",), "distributions": ("-info", ".egg", ".egg-link")}
 PATH_ASPECTS = frozenset(
-    ("content", "bytecode", "type", "size", "link", "target", "module", "attributes")
+    ("content", "bytecode", "type", "size", "link", "target", "module", "attributes", "empty")
 ).union(ACCESS_MODES, LISTING_SUFFIXES)
 IDENTITY_PREFIX = "same as "  # Of an aspect. Another path's name follows.
 ATTRIBUTE_PREFIX = "user."
@@ -64,6 +64,8 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
             case "module":
                 directory, name = os.path.split(path)
                 return encode_module_entries(name, _list_names(directory))
+            case "empty":
+                return str(not _has_files(path, context))
             case "attributes":
                 return _hash_attributes(path, context.key)
             case _ if aspect.startswith(IDENTITY_PREFIX):
@@ -181,6 +183,14 @@ def _hash_attributes(path: str, key: bytes) -> str:
         return ""
     text = ascii([(name, os.getxattr(path, name)) for name in names])
     return hmac.digest(key, text.encode(), "sha256").hex() if names else ""
+
+
+def _has_files(path: str, context: Context) -> bool:
+    if FIXED_EXCLUSIONS.find_pattern(context.label_path(path)):
+        return False
+    if os.path.islink(path) or not os.path.isdir(path):
+        return os.path.lexists(path)
+    return any(_has_files(f"{path}/{name}", context) for name in os.listdir(path))
 
 
 def _list_names(directory: str) -> list[str]:

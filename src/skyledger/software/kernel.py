@@ -10,6 +10,7 @@ import struct
 import sys
 from collections.abc import Collection
 
+from skyledger.software.containers import Container
 from skyledger.software.system_calls import (
     ARCHITECTURES,
     AT_FDCWD,
@@ -220,6 +221,7 @@ class Tracee:
 
     def __init__(self, pid: int) -> None:
         self.pid = pid
+        self.container: Container | None = None  # As of its current call.
         self._memory_descriptor: int | None = None
 
     def close_memory(self) -> None:
@@ -250,16 +252,32 @@ class Tracee:
         descriptor = ctypes.c_int(argument).value
         return f"/proc/{self.pid}/cwd" if descriptor == AT_FDCWD else f"/proc/{self.pid}/fd/{descriptor}"
 
-    def qualify_path(self, path: str, directory_argument: int = AT_FDCWD) -> str:
-        """Return an absolute path. It keeps its symbolic links, and therefore each `..`."""
-        if not path.startswith("/"):
+    def read_real_path(self, descriptor_path: str) -> str:
+        if self.container:
+            return self.container.translate_link(descriptor_path)
+        return os.readlink(descriptor_path)
+
+    def qualify_path(
+        self, path: str, directory_argument: int = AT_FDCWD, *, follows_link: bool = True
+    ) -> str:
+        """Return the worker's absolute path. Outside a container, it keeps its symbolic links and `..`."""
+        if self.container:
+            link = self.get_descriptor_path(directory_argument)
+            if (match := _DIRECTORY_LINK.match(path)) and os.path.islink(self._qualify_link(match[0])):
+                link, path = self._qualify_link(match[0]), path[match.end() :]
+            elif path.startswith("/"):
+                link = f"/proc/{self.pid}/root"
+            path = self.container.translate_path(self.pid, path, link, follows_link)
+        elif not path.startswith("/"):
             path = f"{os.readlink(self.get_descriptor_path(directory_argument))}/{path}"
         elif match := _DIRECTORY_LINK.match(path):  # Such as a job's TMPDIR, if its own path is too long.
             with contextlib.suppress(OSError):
-                link = re.sub("^/(?:dev|proc/(?:thread-)?self)", f"/proc/{self.pid}", match[0])
-                if (directory := os.readlink(link)).startswith("/"):
+                if (directory := os.readlink(self._qualify_link(match[0]))).startswith("/"):
                     path = directory + path[match.end() :]
         return normalize_path(path)
+
+    def _qualify_link(self, link: str) -> str:
+        return re.sub("^/(?:dev|proc/(?:thread-)?self)", f"/proc/{self.pid}", link)
 
 
 def normalize_path(path: str) -> str:

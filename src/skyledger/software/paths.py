@@ -15,8 +15,8 @@ from skyledger.software.exclusions import (
 from skyledger.software.kernel import normalize_path
 from skyledger.software.recent import RecentSet
 from skyledger.software.records import MAX_FACT_COUNT, is_own_name
+from skyledger.software.system_calls import MAX_LINK_COUNT
 
-MAX_LINK_COUNT = 40  # The kernel's limit for one path.
 _PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 
 
@@ -45,7 +45,9 @@ class PathSelector:
 
     def add_written_path(self, path: str) -> None:
         """The attempt has created, truncated or removed `path`."""
-        if not (path.startswith(self._private_prefixes) or path in self._written_paths):
+        if not (
+            path.startswith(self._private_prefixes) or path in self._written_paths or KERNEL_PATH.match(path)
+        ):
             self._written_paths.add(path)
             self._job_paths.add(path)
 
@@ -65,6 +67,19 @@ class PathSelector:
             self._input_paths.clear()
             self._input_ancestors.clear()
         return paths
+
+    def share_import_paths(self) -> None:
+        """One job may read what another has put there, which the import's record does not explain."""
+        for path in self._written_paths:
+            self.appended_paths.add(path)
+        self._written_paths.clear()
+
+    def is_shared(self, path: str) -> bool:
+        return not self._find_private_root(path)
+
+    def is_written(self, path: str) -> bool:
+        """Whether `path` is private only because the attempt has written it, or its temporary directory."""
+        return not (f"{path}/".startswith(self._private_prefixes) or self.is_shared(path))
 
     def is_temporary(self, path: str) -> bool:
         return os.path.dirname(path) in self._temporary_directories
@@ -92,7 +107,7 @@ class PathSelector:
     def select_name(self, path: str) -> str:
         """Return the name of a resolved path in the record, or "" if it is excluded."""
         name = self._context.label_path(path)
-        if self.is_declared(path) or FIXED_EXCLUSIONS.find_pattern(name):
+        if KERNEL_PATH.match(path) or self.is_declared(path) or FIXED_EXCLUSIONS.find_pattern(name):
             return ""
         if path.startswith(self._package_prefixes) or DISTRIBUTION_PATH.search(path):
             return ""

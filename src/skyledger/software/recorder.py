@@ -1,6 +1,5 @@
 """Converts an attempt's system calls into facts. Each value comes from the call's result where it has one."""
 
-import contextlib
 import errno
 import os
 import re
@@ -8,8 +7,9 @@ import stat
 from collections.abc import Iterable
 
 from skyledger.software.bytecode import BytecodeRule
-from skyledger.software.calls import FileStatus, PathCall, read_file_status, read_new_path
+from skyledger.software.calls import FileStatus, PathCall, get_creation_mode, read_file_status, read_new_path
 from skyledger.software.collection import FactCollector
+from skyledger.software.containers import IMAGE_PREFIX, ContainerTable
 from skyledger.software.context import Context
 from skyledger.software.databases import INDEX_SUFFIX, LOG_SUFFIX, is_companion_file, is_empty_log
 from skyledger.software.digests import FileHasher
@@ -17,6 +17,7 @@ from skyledger.software.elf import read_loader
 from skyledger.software.evaluation import (
     ACCESS_MODES,
     ATTRIBUTE_PREFIX,
+    JOB_DIRECTORY_PREFIX,
     NO_LINK,
     describe_mode,
     encode_listing,
@@ -33,6 +34,7 @@ from skyledger.software.recent import RecentSet
 from skyledger.software.records import ABSENT, is_own_name
 from skyledger.software.sockets import SocketMonitor
 from skyledger.software.system_calls import AT_SYMLINK_NOFOLLOW, SystemCall
+from skyledger.software.writes import WriteRule
 from skyledger.system.file_versions import FileVersion, get_file_version
 from skyledger.system.procfs import list_open_paths, read_mapped_paths
 
@@ -43,6 +45,7 @@ MIN_IMPORTED_FILE_COUNT = 32  # With fewer, checking all files costs less than f
 _INTERPRETER_LINE = re.compile(rb"#![ \t]*([^ \t\n\0]+)")
 _LIBRARY_PATH = re.compile(r"\.so(?:\.[\d.]+)?\Z")
 _RENAME_EXCHANGE = 2
+_MS_BIND, _MS_REMOUNT = 0x1000, 0x20
 _DELETED_SUFFIX = " (deleted)"
 
 Listing = tuple[FileVersion, dict[str, str]]
@@ -59,13 +62,14 @@ class Recorder:
         self, context: Context, private_directories: Iterable[str], *, is_shared: bool = False
     ) -> None:
         self.interference = ""  # What the job did that tracing prevents.
-        self.has_container = False
+        self._containers = ContainerTable(self._record_link)
         self._context = context
         self._architecture = get_architecture()
         self._selector = PathSelector(context, private_directories)
         self._hasher = FileHasher()
         self._collector = FactCollector(context, self._selector, self._hasher)
         self._bytecode = BytecodeRule(context, lambda: self._collector)
+        self._writes = WriteRule(context, self._selector, self._hasher.table, lambda: self._collector)
         self._sockets = SocketMonitor()
         self._polls = PollMonitor(is_shared)
         self._listings: dict[int, dict[str, Listing]] = {}  # By thread, until their aspect is known.
@@ -73,6 +77,7 @@ class Recorder:
         self._link_targets = RecentSet[tuple[str, str]](MAX_LINKED_FILE_COUNT)  # Each path and its real path.
         self._reader_pids: set[int] = set()
         self._read_count = 0
+        self._is_first_observation = True  # That of a function ends its import.
 
     def ignore_paths(self, paths: Iterable[str]) -> None:
         """Omit a job's declared inputs, until an observation ends the job."""
@@ -85,8 +90,8 @@ class Recorder:
                 self._add_listings(pid, "names")
             for name in self._sockets.take_listeners(ends_job):
                 self._add_endpoint(name, "another process may have sent data to it")
-            for path in self._polls.take_polled_paths(ends_job):
-                self._collector.add_fact("polled", path, "")
+            for aspect, path in self._polls.take_facts(ends_job or self._is_first_observation):
+                self._collector.add_fact(aspect, path, "")
             open_paths = None
             if not ends_job and self._read_count >= MIN_IMPORTED_FILE_COUNT:
                 open_paths = frozenset[str]().union(*map(list_open_paths, self._reader_pids)) or None
@@ -94,6 +99,15 @@ class Recorder:
         finally:
             self._collector = FactCollector(self._context, self._selector, self._hasher)
             self._read_count = 0
+            if self._is_first_observation:
+                self._selector.share_import_paths()
+            if self._is_first_observation or ends_job:
+                self._writes.end_job()
+            self._is_first_observation = False
+
+    def locate_tracee(self, tracee: Tracee) -> None:
+        """Call before the methods that decode its paths."""
+        tracee.container = self._containers.find_container(tracee.pid)
 
     def add_opaque_fact(self, name: str, cause: str) -> None:
         self._collector.add_opaque_fact(name, cause)
@@ -115,12 +129,27 @@ class Recorder:
         if result >= 0:
             self.add_opaque_fact(f"system call {call_name}", "it reads data without naming a path")
 
-    def record_container_call(self, call_name: str, result: int) -> None:
-        self.has_container |= result >= 0
-        if result >= 0 and self._context.environment is None:
+    def record_container_call(
+        self, tracee: Tracee, call_name: str, arguments: tuple[int, ...], result: int
+    ) -> None:
+        if result < 0:
+            return
+        self._containers.note_mount_change()
+        if self._context.environment is None:
             self.add_opaque_fact(
                 f"system call {call_name}", "the job started a container; declare environment"
             )
+        elif call_name == "mount" and arguments[3] & (_MS_BIND | _MS_REMOUNT) == _MS_BIND:
+            # The mount table has the source without its symbolic links.
+            self.locate_tracee(tracee)
+            path = self._selector.resolve_path(tracee.qualify_path(tracee.read_string(arguments[0])))
+            if path and os.path.realpath(path) != path:
+                self._collector.add_fact("target", path)
+
+    def _record_link(self, path: str) -> None:
+        """A container's translated paths no longer have their symbolic links."""
+        if self._selector.resolve_path(path) == path:
+            self._collector.add_fact("link", path)
 
     def record_socket_call(
         self, tracee: Tracee, kind: SystemCall, arguments: tuple[int, ...], result: int
@@ -135,8 +164,8 @@ class Recorder:
     def record_listing(self, tracee: Tracee, descriptor: int) -> None:
         """`readdir` ends with an empty `getdents`, so equal versions at both calls enclose the listing."""
         descriptor_path = tracee.get_descriptor_path(descriptor)
-        path = self._selector.resolve_directory(os.readlink(descriptor_path))
-        if not path or self.is_in_container(tracee):
+        path = self._selector.resolve_directory(tracee.read_real_path(descriptor_path))
+        if not path:
             return
         if self._collector.get_name(path) and not path.endswith(_DELETED_SUFFIX):
             version = get_file_version(os.stat(descriptor_path))
@@ -152,7 +181,7 @@ class Recorder:
         if aspect == "module":
             directory, name, entries = details.rsplit("\n", 2)
             path = self._selector.resolve_directory(tracee.qualify_path(directory))
-            if path and not self.is_in_container(tracee) and self._collector.get_name(path):
+            if path and self._collector.get_name(path):
                 value = encode_module_entries(name, entries.split("/"))
                 self._collector.add_fact("module", os.path.join(path, name), value)
         elif aspect == "importer":
@@ -163,10 +192,10 @@ class Recorder:
     def record_attributes(self, tracee: Tracee, kind: SystemCall, arguments: tuple[int, ...]) -> None:
         """The other namespaces hold permissions and a filesystem's settings."""
         name = tracee.read_string(arguments[kind.extra_index]) if kind.extra_index else ATTRIBUTE_PREFIX
-        if not name.startswith(ATTRIBUTE_PREFIX) or self.is_in_container(tracee):
+        if not name.startswith(ATTRIBUTE_PREFIX):
             return
         if kind.path_index is None:
-            real_path = os.readlink(tracee.get_descriptor_path(arguments[0]))
+            real_path = tracee.read_real_path(tracee.get_descriptor_path(arguments[0]))
             self._add_link_targets(real_path)
             path = real_path if real_path.startswith("/") and not real_path.endswith(_DELETED_SUFFIX) else ""
         else:
@@ -177,10 +206,7 @@ class Recorder:
     def record_call(self, tracee: Tracee, call: PathCall, result: int) -> None:
         operation, path = call.kind.operation, call.path
         last_status = self._last_statuses.pop(tracee.pid, None)
-        if self.is_in_container(tracee):
-            if operation == "open" and result >= 0:
-                self._record_container_open(tracee, call, result)
-        elif self._bytecode.is_in_cache(path):
+        if self._bytecode.is_in_cache(path):
             is_read = operation == "open" and call.flags & os.O_ACCMODE == os.O_RDONLY
             if is_read and (path := self._selector.resolve_path(path)):
                 if result < 0 and is_bytecode_directory(path):
@@ -197,12 +223,18 @@ class Recorder:
         elif operation in ("rename", "link") and result == 0:
             self._record_move(call, read_new_path(tracee, call))
         elif operation in ("create", "remove") and result == 0:
+            if operation == "create":
+                self._writes.record_write(path, get_creation_mode(call))
             is_link = call.kind.name.startswith("symlink")
             (self._collector.note_created_path if is_link else self._collector.note_written_path)(path)
+            if operation == "remove":
+                self._writes.record_removal(path)
         elif operation == "readlink" and result > 0 and KERNEL_PATH.match(path):  # Such as /proc/self/fd/3.
             address = call.arguments[call.kind.extra_index]
             self._add_link_targets(os.fsdecode(tracee.read_memory(address, result)))
         else:
+            if result != -errno.ENOENT:
+                self._collector.note_existing_path(path)
             if (path := self._selector.resolve_path(path)) and self._collector.get_name(path):
                 self._record_probe(tracee, call, path, result)
                 if last_status and (status := self._last_statuses.get(tracee.pid)):
@@ -227,8 +259,6 @@ class Recorder:
     def record_execution(self, tracee: Tracee, path: str) -> None:
         """The kernel opens the program, its `#!` interpreters and the ELF loader without a system call."""
         self._add_listings(tracee.pid, "names")
-        if self.is_in_container(tracee):
-            return
         for _ in range(MAX_INTERPRETER_COUNT):
             if KERNEL_PATH.match(path) or path.endswith(_DELETED_SUFFIX):
                 break
@@ -242,13 +272,15 @@ class Recorder:
             if not path:
                 break
         for mapped_path in read_mapped_paths(tracee.pid):
+            if tracee.container:
+                mapped_path = tracee.container.translate_mapped_path(mapped_path)
             if not mapped_path.endswith(_DELETED_SUFFIX):
                 self._collector.add_contents([self._selector.resolve_path(mapped_path)], mapped_path)
 
     def _record_program(self, tracee: Tracee, path: str) -> str:
         """Return the path of its interpreter, or ""."""
         status, interpreter = os.stat(path), _read_interpreter(tracee, path)
-        if not interpreter and would_change_identity(path, status):
+        if not (interpreter or tracee.container) and would_change_identity(path, status):
             self.note_interference(
                 self._context.label_path(path), f"the job ran the setuid or setgid program {path}"
             )
@@ -261,11 +293,17 @@ class Recorder:
 
     def _record_open(self, tracee: Tracee, call: PathCall, descriptor_path: str) -> None:
         path, flags, collector = call.path, call.flags, self._collector
-        real_path = os.readlink(descriptor_path)
+        real_path = tracee.read_real_path(descriptor_path)
         if KERNEL_PATH.match(path) and real_path.startswith("/") and not real_path.endswith(_DELETED_SUFFIX):
+            if path.startswith(IMAGE_PREFIX) and (shared_path := self._selector.resolve_path(real_path)):
+                collector.add_opaque_path(
+                    shared_path, "a link in the job's image leads to it, and hides probes"
+                )
             path = real_path  # Such as /proc/self/cwd/NAME.
-        if not (path := self._selector.resolve_path(path)) or flags & os.O_TMPFILE == os.O_TMPFILE:
+        if flags & os.O_TMPFILE == os.O_TMPFILE:
             return None
+        if not (path := self._selector.resolve_path(path)):
+            return self._writes.record_reopening(call, real_path, descriptor_path)
         mode = os.stat(descriptor_path).st_mode
         if stat.S_ISLNK(mode):
             return collector.add_fact("link", path)
@@ -277,14 +315,16 @@ class Recorder:
         elif not stat.S_ISREG(mode):
             if not KERNEL_PATH.match(real_path):
                 collector.add_opaque_path(path, "it is a FIFO or a device")
-        elif flags & os.O_TRUNC or flags & os.O_EXCL or call.creates_file:
-            if (
-                call.creates_file and flags & os.O_ACCMODE != os.O_WRONLY
-            ):  # It would have read an existing one.
-                collector.add_fact("type", path, ABSENT)
+        elif flags & os.O_TRUNC or call.creates_file:
+            if not flags & (os.O_TRUNC | os.O_EXCL) and flags & os.O_ACCMODE != os.O_WRONLY:
+                collector.add_fact("type", path, ABSENT)  # It would have read an existing one.
+            self._writes.record_write(path, get_creation_mode(call) if flags & os.O_EXCL else None)
             collector.note_written_path(real_path)
-            is_created = call.creates_file or flags & os.O_EXCL
-            return (collector.note_created_path if is_created else collector.note_written_path)(path)
+            is_created = flags & os.O_EXCL or not flags & os.O_TRUNC
+            (collector.note_created_path if is_created else collector.note_written_path)(path)
+            return self._writes.record_new_file(
+                real_path, descriptor_path, is_truncation=not call.creates_file
+            )
         else:
             # `O_RDWR` alone shows no write: SQLite, Fortran and `numpy.memmap` read with it by default.
             if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_APPEND:
@@ -296,18 +336,10 @@ class Recorder:
                 if _LIBRARY_PATH.search(path):
                     collector.add_role(path, "library")
             elif flags & os.O_CREAT:
-                return None
+                return self._writes.record_write(path)
         if flags & os.O_NOFOLLOW and not call.follows_link:
             collector.add_fact("link", path, NO_LINK)
         return collector.add_fact("type", path, describe_mode(mode))
-
-    def _record_container_open(self, tracee: Tracee, call: PathCall, descriptor: int) -> None:
-        """`environment` stands for the container, but not for the worker's files that it mounts."""
-        descriptor_path = tracee.get_descriptor_path(descriptor)
-        with contextlib.suppress(OSError):
-            if not os.path.samefile(descriptor_path, call.path):
-                return
-            self._record_open(tracee, call, descriptor_path)
 
     def _add_contents(self, path: str, real_path: str, readable_path: str) -> None:
         """Another attempt may name the file without the symbolic link."""
@@ -338,6 +370,8 @@ class Recorder:
     def _record_probe(self, tracee: Tracee, call: PathCall, path: str, result: int) -> None:
         """Record a call that has failed, or that only inspects `path`."""
         operation, collector = call.kind.operation, self._collector
+        if result == -errno.ENOENT and f"/{JOB_DIRECTORY_PREFIX}" in path:
+            return  # A container's runtime looks for the job's directory in an unpacked image.
         inspects_link = operation == "readlink" or (operation == "stat" and call.flags & AT_SYMLINK_NOFOLLOW)
         if inspects_link or (result < 0 and os.path.islink(path)):
             collector.add_fact("link", path)
@@ -349,7 +383,7 @@ class Recorder:
                     self._last_statuses[tracee.pid] = path, status
                 if stat.S_ISREG(status.mode):
                     collector.add_fact("size", path, str(status.version[0]))
-                    self._polls.note_hit(path)
+                    self._polls.note_hit(path, status.version[0])
                     if path.endswith(".py"):
                         self._bytecode.note_source(tracee.pid, path, status.version)
                 return
@@ -360,7 +394,8 @@ class Recorder:
             return
         collector.add_fact("type", path)
         file_type = collector.get_value("type", path)
-        if result >= 0 and not inspects_link and file_type == ABSENT:
+        has_existed = result >= 0 or (result == -errno.EEXIST and operation in ("create", "open"))
+        if has_existed and not inspects_link and file_type == ABSENT and not os.path.islink(path):
             collector.note_change(path)
         if operation == "chdir":
             collector.add_fact("target", path)
@@ -381,7 +416,7 @@ class Recorder:
             return
         for _ in range(MAX_INTERPRETER_COUNT if operation == "execute" else 0):
             try:
-                interpreter = _read_interpreter(tracee, path) or read_loader(path)
+                interpreter = _read_interpreter(tracee, path) or _read_loader(tracee, path)
                 self._collector.add_contents([path], path)
             except OSError:
                 break
@@ -392,7 +427,7 @@ class Recorder:
                 self._collector.note_change(program_path)
                 return
             path = interpreter
-        self._collector.add_fact("type", path, ABSENT)
+        self._collector.add_absence(path)
 
     def _record_destination(self, path: str) -> None:
         for item in (path, os.path.dirname(path)):
@@ -413,13 +448,20 @@ class Recorder:
                     collector.forget_version(path)  # The call itself has changed the ctime.
                 collector.add_contents([path], current_path)
                 if call.kind.operation == "link":
+                    collector.add_fact("type", path, describe_mode(os.stat(current_path).st_mode))
                     collector.note_linked_path(path)
                     collector.note_linked_path(os.path.realpath(path))
             else:
                 collector.add_opaque_path(path, f"the job called {call.kind.name} on it")
         if call.kind.operation == "rename":
             collector.note_written_path(call.path)
+            self._writes.record_removal(call.path)
+        is_exclusive = call.kind.operation == "link" and os.path.lexists(new_path)
+        self._writes.record_write(new_path, os.lstat(new_path).st_mode if is_exclusive else None)
         collector.note_written_path(new_path)
+        directory, name = os.path.split(new_path)
+        collector.note_written_path(real_path := os.path.join(os.path.realpath(directory), name))
+        self._writes.record_new_file(real_path, new_path)
 
     def _add_listings(self, pid: int, aspect: str) -> None:
         for path, (_, entries) in self._listings.pop(pid, {}).items():
@@ -431,12 +473,6 @@ class Recorder:
                 self._collector.add_opaque_path(path, cause)
         elif not self._selector.is_declared(name):
             self.add_opaque_fact(name, cause)
-
-    def is_in_container(self, tracee: Tracee) -> bool:
-        return self.has_container and not all(
-            os.path.samefile(f"/proc/{tracee.pid}/{name}", f"/proc/self/{name}")
-            for name in ("ns/mnt", "root")
-        )
 
 
 def would_change_identity(path: str, status: os.stat_result) -> bool:
@@ -455,6 +491,11 @@ def _read_interpreter(tracee: Tracee, path: str) -> str:
     finally:
         os.close(descriptor)
     return tracee.qualify_path(os.fsdecode(match[1])) if match else ""
+
+
+def _read_loader(tracee: Tracee, path: str) -> str | None:
+    loader = read_loader(path)
+    return loader and tracee.qualify_path(loader)
 
 
 def _describe_error(error: Exception) -> str:

@@ -4,6 +4,7 @@
 | --- | --- | --- |
 | `content`, `bytecode` | A path | A SHA-256, keyed unless all may read it. It omits a `.pyc`'s header |
 | `type`, `size`, `link`, `target`, `readable`, `writable`, `searchable` | A path | What a call returned |
+| `empty` | A directory that a library may create | Whether it is absent or has no files |
 | `attributes` | A path | A keyed hash of its extended attributes in the user namespace |
 | `same as NAME` | A path | Whether it and NAME are one file |
 | `names`, `pth_files`, `distributions` | A directory | All its entries, or those that Python used |
@@ -13,7 +14,10 @@
 | `selected` | A directory of software under a variable's path | Keyed hashes of those variables |
 | `probe` | A path with `{env.NAME}` for a variable's value | `present` or `absent`. See `concealment` |
 | `polled` | An empty file that a discarded attempt has waited for | Empty |
+| `bypassed` | An absent path, instead of which the attempt found an empty file | Empty |
 | `written` | One of the pipeline's own files, which the attempt created | Empty |
+| `location` | `pipeline_path`, if one of the own files contains that path | A keyed hash |
+| `version` | `record` | `RECORD_VERSION`. Version 1 lacks it |
 | `variable` | `env.NAME` | A keyed hash |
 | `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |
 | `environment` | `environment` | The operator's declaration |
@@ -26,23 +30,28 @@ import json
 import os
 import re
 import zlib
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from functools import cached_property
 from typing import Self
 
 FactKey = tuple[str, str]
 Facts = dict[FactKey, str]
 
+# Raise it whenever records gain facts. Results with an earlier version are published, but not reused.
+RECORD_VERSION = "2"
 MAX_FACT_COUNT = 100_000
 MAX_RECORD_COUNT = 10_000  # For one site and stage.
 MAX_ENCODED_BYTES = 4 << 20
 MAX_DECODED_BYTES = 64 << 20
+OVERSIZE_CAUSE = f"an attempt's record exceeds {MAX_FACT_COUNT:,} facts or {MAX_ENCODED_BYTES >> 20} MiB"
 PIPELINE_LABEL = "{pipeline}"
 PACKAGE_LABEL = "{package}"  # Stands for the parent of a function's package, if that is installed.
 OWN_LABELS = (PIPELINE_LABEL, PACKAGE_LABEL)
 ABSENT = "absent"
 CONCEALED_PREFIX = "hmac-"  # See `conceal_digest`.
 ENVIRONMENT_KEY = ("environment", "environment")
+VERSION_KEY = ("version", "record")
+LOCATION_KEY = ("location", "pipeline_path")
 UNOBSERVED_KEY = ("unobserved", "environment")
 # Stands for the external inputs of the other jobs in a batch or a process, as an entry of `unchecked_inputs`.
 OTHER_INPUTS_NAME = "other_jobs.external_inputs"
@@ -98,13 +107,14 @@ class Record:
             if aspect == "content" and value != ABSENT
         }
 
-    def summarize(self, cause: str) -> "Record":
-        """Return an opaque record with only the facts that identify software, which jobs have in common."""
+    def summarize(self, cause: str, data_names: Container[str] | None = None) -> "Record":
+        """Return an opaque record with only the software, and the contents of `data_names` or all files."""
         role_names = {name for aspect, name in self.facts if aspect == "role"}
         facts = {
             (aspect, name): value
             for (aspect, name), value in self.facts.items()
             if aspect in ("role", "environment", "unobserved")
+            or (aspect == "content" and (data_names is None or name in data_names))
             or (aspect == "content" and (name in role_names or is_own_name(name)))
         }
         summary = Record({**facts, **build_overflow_record(cause).facts})
@@ -145,14 +155,12 @@ def build_record(facts: Mapping[FactKey, str]) -> Record:
     """Return the record of `facts`, or its summary if they exceed a limit."""
     if (record := Record(facts)).is_within_limits():
         return record
-    return record.summarize(
-        f"an attempt's record exceeds {MAX_FACT_COUNT:,} facts or {MAX_ENCODED_BYTES >> 20} MiB"
-    )
+    return record.summarize(OVERSIZE_CAUSE)
 
 
 def build_overflow_record(cause: str) -> Record:
     remedy = "declare each job's own files in external_inputs, or list their directory in unchecked_inputs"
-    return Record({("opaque", "record limit"): f"{cause}; {remedy}"})
+    return Record({("opaque", "record limit"): f"{cause}; {remedy}", VERSION_KEY: RECORD_VERSION})
 
 
 def conceal_digest(digest: str, key: bytes) -> str:

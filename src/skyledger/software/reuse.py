@@ -15,13 +15,15 @@ from skyledger.software.evaluation import (
     is_same_contents,
 )
 from skyledger.software.exclusions import FIXED_EXCLUSIONS
-from skyledger.software.records import ABSENT, Record, format_name
+from skyledger.software.records import ABSENT, LOCATION_KEY, RECORD_VERSION, VERSION_KEY, Record, format_name
 
 _DESCRIPTIVE_ASPECTS = (
     "role",
     "alias",
     "selected",
     "polled",
+    "bypassed",
+    "version",
     PROBE_ASPECT,
     "written",
     "environment",
@@ -57,6 +59,8 @@ def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iter
         yield "environment", "differs from the one that was declared"
     elif record.is_unobserved:
         yield "environment", f"was not declared, and the jobs ran unobserved: {record.unobserved_cause}"
+    if record.facts.get(VERSION_KEY) != RECORD_VERSION:
+        yield "record", "is from a release that missed some reads; reuse_environments can accept it"
     paths = []
     for (aspect, name), value in record.facts.items():
         if aspect == "unchecked":
@@ -64,6 +68,9 @@ def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iter
                 yield name, "is no longer in unchecked_inputs"
         elif aspect in _DESCRIPTIVE_ASPECTS or _is_excluded(name, context):
             continue
+        elif (aspect, name) == LOCATION_KEY:
+            if value != context.hash_pipeline_path():
+                yield name, "has moved, and one of the pipeline's files contains its earlier path"
         elif is_path_aspect(aspect):
             other_name = aspect.partition(IDENTITY_PREFIX)[2]
             if not (other_name and _is_excluded(other_name, context)):
@@ -93,6 +100,8 @@ def _describe_change(aspect: str, recorded_value: str, current_value: str) -> st
         return "no longer exists" if current_value == ABSENT else "is new"
     if aspect in ("content", "bytecode", "size"):
         return "has other contents"
+    if aspect == "empty":
+        return "has new files" if recorded_value == "True" else "has no files any more"
     if aspect == "attributes":
         return "has other extended attributes"
     if other_name := aspect.partition(IDENTITY_PREFIX)[2]:

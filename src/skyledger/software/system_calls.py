@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 # Later calls stop too, and are opaque if they succeed. Review their manual pages before raising it.
 HIGHEST_REVIEWED_NUMBER = 462
+MAX_LINK_COUNT = 40  # The kernel's limit for one path.
 AT_FDCWD = -100
 AT_SYMLINK_NOFOLLOW = 0x100
 PR_SET_PDEATHSIG = 1
@@ -113,6 +114,7 @@ SYSTEM_CALLS = (
     # After these, a path may name another file than it does for the worker.
     SystemCall("chroot", 161, 51, "container"),
     SystemCall("mount", 165, 40, "container"),
+    SystemCall("umount2", 166, 39, "container"),
     SystemCall("pivot_root", 155, 41, "container"),
     SystemCall("setns", 308, 268, "container"),
     SystemCall("open_tree", 428, 428, "container"),

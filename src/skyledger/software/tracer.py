@@ -14,7 +14,7 @@ from typing import NoReturn
 from skyledger.software import kernel
 from skyledger.software.calls import decode_call
 from skyledger.software.context import Context
-from skyledger.software.import_hook import inject_import_hook
+from skyledger.software.import_hook import HOOK_DIRECTORY, inject_import_hook
 from skyledger.software.kernel import WAIT_FLAGS, Ptrace, Tracee, install_filter
 from skyledger.software.recorder import MARKER_PREFIX, Recorder, would_change_identity
 from skyledger.software.signals import SignalFindings, SignalMonitor, has_handler
@@ -149,12 +149,11 @@ class Tracer:
         program_path = self._threads[former_pid].program_path
         if former_pid != thread.pid:
             self._remove_thread(former_pid, 0)
+        self._recorder.locate_tracee(thread)
         self._recorder.record_execution(thread, program_path)
         # A container may lack the hook's directory, and a 32-bit program has another stack layout.
-        if (
-            not self._recorder.is_in_container(thread)
-            and self._ptrace.read_call_number(thread.pid) is not None
-        ):
+        has_hook = not thread.container or thread.qualify_path(HOOK_DIRECTORY) == HOOK_DIRECTORY
+        if has_hook and self._ptrace.read_call_number(thread.pid) is not None:
             inject_import_hook(self._ptrace, thread)
 
     def _enter_call(self, thread: _Thread) -> ResultHandler | None:
@@ -175,6 +174,7 @@ class Tracer:
         self, thread: _Thread, kind: SystemCall, arguments: tuple[int, ...]
     ) -> ResultHandler | None:
         recorder = self._recorder
+        recorder.locate_tracee(thread)
         if kind.operation == "attributes":
             recorder.record_attributes(thread, kind, arguments)
             return None
@@ -212,7 +212,7 @@ class Tracer:
             case "ptrace":
                 recorder.note_interference("system call ptrace", "the job called ptrace")
             case "container":
-                return functools.partial(recorder.record_container_call, kind.name)
+                return functools.partial(recorder.record_container_call, thread, kind.name, arguments)
             case _:
                 return functools.partial(recorder.record_opaque_call, kind.name)
         return None
@@ -249,7 +249,8 @@ class SignalTracer(Tracer):
         if (former_pid := self._ptrace.read_event_pid(thread.pid)) != thread.pid:
             self._remove_thread(former_pid, 0)
         link = f"/proc/{thread.pid}/exe"
-        if not self._recorder.is_in_container(thread) and would_change_identity(link, os.stat(link)):
+        self._recorder.locate_tracee(thread)
+        if not thread.container and would_change_identity(link, os.stat(link)):
             path = os.readlink(link)
             self._recorder.note_interference(path, f"the job ran the setuid or setgid program {path}")
 

@@ -11,6 +11,8 @@ from skyledger.system.mounts import read_filesystem_type
 FileVersion = tuple[int, int, int, int]  # The size, inode, modification time and change time.
 
 _ELF_MAGIC = b"\x7fELF"
+# An overlay, whose files may have a device without a mount, can have an image as its layer.
+_IMAGE_FILESYSTEM_TYPES = ("squashfs", "erofs", "fuse.squashfuse", "fuse.squashfuse_ll", "overlay", "")
 _WRITE_AND_WAIT = 7  # `SYNC_FILE_RANGE_` WAIT_BEFORE, WRITE and WAIT_AFTER.
 _sync_file_range = ctypes.CDLL(None).sync_file_range
 _sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
@@ -36,6 +38,12 @@ def track_mapped_writes(descriptor: int) -> bool:
     else:  # Unlike `fdatasync`, this costs nothing for a clean file.
         _sync_file_range(descriptor, 0, 0, _WRITE_AND_WAIT)
     return True
+
+
+def is_in_image(status: os.stat_result) -> bool:
+    """An image reports a file's mtime as its ctime, so a reproducible rebuild can keep the version."""
+    may_lack_ctime = status.st_ctime_ns == status.st_mtime_ns and not status.st_ctime_ns % 10**9
+    return may_lack_ctime and read_filesystem_type(status.st_dev) in _IMAGE_FILESYSTEM_TYPES
 
 
 def read_file_version(path: str | Path) -> FileVersion | None:

@@ -5,6 +5,7 @@ import os
 import re
 from itertools import takewhile
 from pathlib import Path
+from typing import NamedTuple
 
 from skyledger.system.procfs import read_proc_file
 
@@ -14,6 +15,30 @@ MOUNTS_PATH = Path("/proc/self/mounts")
 _NETWORK_FILESYSTEM_TYPE = re.compile(
     r"nfs4?|lustre|gpfs|beegfs|ceph|panfs|wekafs|pvfs2|cifs|smb3|gfs2|ocfs2|fuse\.(ceph-fuse|glusterfs)"
 )
+
+
+class Mount(NamedTuple):
+    """Its paths have no final slash, so the root's is empty."""
+
+    identifier: int
+    parent_identifier: int
+    device: str
+    root: str  # The directory of the filesystem that it shows.
+    mount_point: str
+    filesystem_type: str
+
+
+def list_mounts(pid: int) -> list[Mount]:
+    """Return the mounts under the process's root."""
+    rows = (line.split(b" ") for line in read_proc_file(f"/proc/{pid}/mountinfo").splitlines())
+    return [
+        Mount(
+            int(row[0]),
+            int(row[1]),
+            *(_decode_field(field).rstrip("/") for field in (*row[2:5], row[row.index(b"-", 6) + 1])),
+        )
+        for row in rows
+    ]
 
 
 def find_missing_mount(path: Path) -> Path | None:

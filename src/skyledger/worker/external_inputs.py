@@ -20,7 +20,7 @@ from skyledger.pipeline.jobs import Batch
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import ExternalFile
 from skyledger.software.records import format_name
-from skyledger.system.file_versions import FileVersion, get_file_version, track_mapped_writes
+from skyledger.system.file_versions import FileVersion, get_file_version, is_in_image, track_mapped_writes
 from skyledger.system.process import count_cores
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
 from skyledger.worker.failures import InfrastructureError, ProcessError
@@ -41,7 +41,7 @@ class HashedFile(NamedTuple):
 class _CacheEntry:
     lock: threading.Lock = field(default_factory=threading.Lock)
     digest: bytes | None = None
-    is_tracked: bool = False  # See `track_mapped_writes`.
+    is_tracked: bool = False  # Whether any change of the file changes its signature.
 
 
 class _ObservedFile(io.FileIO):
@@ -85,7 +85,7 @@ class FileHasher:
         self._count_operation()
         signature = _read_signature(path)
         return signature[0] == recorded.size and (
-            _hash_signature(signature) == recorded.signature
+            (_hash_signature(signature) == recorded.signature and not is_in_image(os.stat(path)))
             or self.hash_file(path).record.sha256 == recorded.sha256
         )
 
@@ -124,7 +124,7 @@ class FileHasher:
         with entry.lock:
             if entry.digest is None or not entry.is_tracked:
                 with _ObservedFile(path, self._count_operation) as file:
-                    is_tracked = track_mapped_writes(file.fileno())
+                    is_tracked = track_mapped_writes(file.fileno()) and not is_in_image(os.stat(path))
                     entry.digest, entry.is_tracked = hashlib.file_digest(file, "sha256").digest(), is_tracked
             signature_hash = _hash_signature(signature) if entry.is_tracked else NO_SIGNATURE
             record = ExternalFile(path, entry.digest, signature[0], signature_hash, key, target)

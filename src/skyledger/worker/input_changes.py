@@ -6,7 +6,7 @@ import stat
 from collections.abc import Iterable
 
 from skyledger.software.digests import TIMESTAMP_RESOLUTION_NS
-from skyledger.software.paths import MAX_LINK_COUNT
+from skyledger.software.system_calls import MAX_LINK_COUNT
 
 MAX_REMEMBERED_PATH_COUNT = 1 << 18
 

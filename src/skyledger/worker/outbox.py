@@ -36,7 +36,7 @@ from skyledger.worker.failures import format_failure
 from skyledger.worker.leases import LeaseState, LeaseTable
 from skyledger.worker.metering import FetchMeter
 from skyledger.worker.polling import Poller
-from skyledger.worker.record_uploads import RecordUploads, reduce_record
+from skyledger.worker.record_uploads import RecordReducer, RecordUploads
 from skyledger.worker.results import Results
 from skyledger.worker.row_replication import Receipts
 
@@ -101,6 +101,7 @@ class Outbox:
         self._campaign = plan_file.campaign
         self._graph = graph
         self._record_uploads = RecordUploads(plan_file.campaign)
+        self._record_reducer = RecordReducer()
         self._record_details: dict[str, RecordDetail] = {}  # By stage, once the site has too many records.
         self._hashed_pipeline: tuple[PipelineSpec, bytes] | None = None
         self._leases = leases
@@ -157,7 +158,9 @@ class Outbox:
         if len(results.failures) == len(results.indexes):
             return
         grant = lease.grant
-        record = results.record and reduce_record(results.record, self._get_record_detail(grant.block))
+        if record := results.record:
+            self._record_reducer.add_record(record)
+            record = self._record_reducer.reduce_record(record, self._get_record_detail(grant.block))
         key = (
             grant.block,
             grant.epoch,
@@ -282,7 +285,7 @@ class Outbox:
         if reply.has_too_many_records and buffer.record:
             detail = RecordDetail(max(buffer.record_detail + 1, self._get_record_detail(completion.block)))
             self._record_details[buffer.stage_name] = buffer.record_detail = detail
-            buffer.record = reduce_record(buffer.record, detail)
+            buffer.record = self._record_reducer.reduce_record(buffer.record, detail)
             await self._deliver_buffer(buffer, pipeline_digest, flushed_at)
             return
         verdicts = reply.verdicts
