@@ -105,6 +105,7 @@ def assemble_plan(
         stages=pipeline.stage_table,
         exposure_shards=exposure_blocks.shards,
         exposure_overlaps=exposure_blocks.overlaps,
+        has_two_separate_stages=[stage.phase for stage in pipeline.stage_table] == [0, 1],
     )
     limits.BLOCK_JOBS.check_count(max(graph.job_counts))
     _check_input_counts(

@@ -31,6 +31,9 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
     # shards that their images may overlap. Both are empty without such a stage.
     exposure_shards: Annotated[list[int], AddedIn(5)] = []
     exposure_overlaps: Annotated[list[tuple[int, ...]], AddedIn(5)] = []
+    # Set if it has two stages in two phases. An earlier such graph has each barrier edge as a local one too,
+    # which its ledger entries and manifests depend on.
+    has_two_separate_stages: Annotated[bool, AddedIn(6)] = False
 
     def __post_init__(self) -> None:
         """Runs on decoding too, so that `can_run` cannot raise while the ledger applies an entry."""
@@ -104,17 +107,22 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
         stages = sorted(self.stages, key=lambda stage: self.stage_blocks[stage.name].start)
         return [stage for stage in stages for _ in self.stage_blocks[stage.name]]
 
+    @property
+    def _has_only_shard_edges(self) -> bool:
+        """Whether the stored geometry is the local edges, so that a large campaign need not derive them."""
+        return len(self.stages) == 2 and not self.has_two_separate_stages
+
     @cached_property
     def readers(self) -> list[tuple[int, ...]]:
         """The ascending blocks of the same phase that read each block."""
-        if len(self.stages) == 2:
+        if self._has_only_shard_edges:
             return self.image_shards
         return list(map(tuple, _transpose_edges(self.inputs, self.block_count)))
 
     @cached_property
     def inputs(self) -> list[list[int]]:
         """The ascending blocks of the same phase that each block reads."""
-        return self.shard_images if len(self.stages) == 2 else self._list_edges(is_local=True)
+        return self.shard_images if self._has_only_shard_edges else self._list_edges(is_local=True)
 
     @cached_property
     def barrier_inputs(self) -> list[list[int]]:

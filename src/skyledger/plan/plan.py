@@ -33,7 +33,7 @@ from skyledger.specs.stored import AddedIn, StoredArray, StoredMap
 
 _MAGIC = b"SKYPLAN\0"
 # Also versions the geometry: any change to the arithmetic of expansion changes the meaning of a stored plan.
-_VERSION = 6
+_VERSION = 7
 _MIN_VERSION = 2
 _HEADER = struct.Struct("<8sH2xI")  # Magic, version and exposure count.
 # The header is followed by the little-endian int32 columns ra, dec and rotation. They do not compress, and
