@@ -100,7 +100,7 @@ class Campaign:
         self._action_sequences: list[int] = []
         self._readable_sites: dict[tuple[str, ...], tuple[str, ...]] = {}  # By the planned sites.
         self._unreadable_blocks: dict[str, BitMap] = {}
-        self._excluded_blocks = BitMap()  # The blocks whose jobs are all in `exclusions`.
+        self._excluded_blocks = BitMap()  # The blocks whose jobs are all in `exclusions`, or all inherit one.
 
     @property
     def closed_state(self) -> CampaignState | None:
@@ -222,6 +222,10 @@ class Campaign:
             self.unaccepted_blocks[record.owner].add(record.block)
         else:
             self.accepted_blocks.add(record.block)
+            if record.seal.excluded_job_count == self.graph.job_counts[record.block]:
+                name = self.graph.get_stage_name(record.block)
+                for stage in (stage for stage in self.repeating_stages if stage.repeats == name):
+                    self._excluded_blocks.add(self.graph.get_parallel_block(record.block, stage.name))
         for site in record.holders:
             self.held_blocks[site].add(record.block)
         self.owned_blocks[record.owner].add(record.block)

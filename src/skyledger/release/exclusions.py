@@ -11,6 +11,7 @@ from skyledger.formats.columns import get_null_mask
 from skyledger.formats.manifest import Manifest
 from skyledger.formats.sealing import select_operator_exclusions
 from skyledger.plan.camera import Camera
+from skyledger.plan.graph import BlockGraph
 from skyledger.protocol.control import ExcludeJobs
 from skyledger.release.operations import Operations
 from skyledger.specs.policy import POLICY_REASON_PREFIX
@@ -25,15 +26,23 @@ def name_detector(row: dict[str, Any], labels: Mapping[int, int | str]) -> None:
 
 
 class ExclusionEncoder:
-    def __init__(self, operations: Operations, camera: Camera | None = None) -> None:
-        """Without `camera`, detectors keep their numbers, as in an export before version 5."""
-        self._labels = camera.labels_by_number if camera else {}
+    def __init__(
+        self, operations: Operations, graph: BlockGraph, version: int, camera: Camera | None = None
+    ) -> None:
+        """`version` is that of the release's format. Without `camera`, detectors keep their numbers."""
+        self._labels = camera.labels_by_number if camera and version >= 5 else {}
         self._names_stage = not operations.pipelines[0].is_shorthand
         self._requests: dict[int, list[tuple[BitMap, str]]] = {}  # Operators' jobs and reasons, by block.
         for entry in operations.audit_log:
             if entry.action == ExcludeJobs.__struct_config__.tag:
                 for block, jobs in entry.jobs:
                     self._requests.setdefault(block, []).append((BitMap.deserialize(jobs), entry.reason))
+        for stage in (stage for stage in graph.stages if stage.repeats and version >= 6):
+            for block, first in zip(
+                graph.stage_blocks[stage.name], graph.stage_blocks[stage.repeats], strict=True
+            ):
+                if inherited := self._requests.get(first):
+                    self._requests.setdefault(block, []).extend(inherited)
 
     def encode_lines(self, manifest: Manifest, stage: Stage) -> bytes:
         keys = stage.dimension.key_columns

@@ -71,7 +71,7 @@ async def export_release(
         layout.SUMMARY_PATH: layout.encode_json(summary),
     }
     operations = msgspec.json.decode(documents[layout.OPERATIONS_PATH], type=Operations)
-    encoder = ExclusionEncoder(operations, plan.camera if summary.version >= 5 else None)
+    encoder = ExclusionEncoder(operations, plan.graph, summary.version, plan.camera)
     collection = await asyncio.to_thread(load_collection, documents, plan.patch_order)
 
     try:

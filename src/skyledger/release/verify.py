@@ -165,7 +165,7 @@ def _audit_files(
         functools.partial(_select_metadata, directory),
     )
     expected[layout.SUMMARY_PATH] = hashlib.sha256(layout.encode_json(summary)).digest()
-    encoder = ExclusionEncoder(auditor.operations, plan.camera if summary.version >= 5 else None)
+    encoder = ExclusionEncoder(auditor.operations, plan.graph, summary.version, plan.camera)
     expected[layout.EXCLUSIONS_PATH] = _hash_exclusions(directory, graph, auditor, encoder)
     raise_problems(compare_checksums(checksums, expected, "the provenance"))
 

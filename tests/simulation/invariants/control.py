@@ -46,6 +46,12 @@ class ControlChecker:
         for move in command.moves:
             excluded = [BitMap.deserialize(item.jobs) for item in exclusions if item.block == move.block]
             is_excluded = len(BitMap().union(*excluded)) == graph.job_counts[move.block]
+            first_stage = graph.get_stage(move.block).repeats
+            if first_stage and (
+                file := facts.get_manifest(graph.get_parallel_block(move.block, first_stage))
+            ):
+                reasons = self._files.get_manifest(file).read_columns(["exclusion_reason"])[0]
+                is_excluded |= not reasons.null_count  # It inherits an exclusion for every job.
             can_run = is_excluded or any(graph.can_run(move.block, move.owner, each) for each in changes)
             check_rule("readable_at", can_run, "%s cannot run", move)
             is_barred = move.owner in (*self.modes.drained, *self.modes.fenced)

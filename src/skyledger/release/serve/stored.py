@@ -111,7 +111,7 @@ class StoredRelease:
 
     async def iterate_exclusions(self) -> AsyncGenerator[bytes, None]:
         operations = msgspec.json.decode(await self._read_document(OPERATIONS_PATH), type=Operations)
-        encoder = ExclusionEncoder(operations)
+        encoder = ExclusionEncoder(operations, self._spec.graph, self._release.version)
         for block, record in sorted(self._records.items()):
             if record.seal and record.seal.excluded_job_count:
                 manifest = await self._read_manifest(record)
