@@ -6,14 +6,16 @@ from itertools import pairwise
 import pytest
 
 from skyledger.config.cluster import Role
-from skyledger.protocol.control import Prune, ResumeSite
+from skyledger.protocol.control import FenceSite, Prune, ResumeSite
 from skyledger.protocol.files import FileKind
 from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.invariants.reuse import read_accepted_rows
 from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.settings import FURTHER_SITES, LYRA, NORTHMOOR, WESTHAVEN
+from tests.simulation.site_changes import open_changer, rebuild_site, wait_until_in_service
 from tests.simulation.successors import submit_plan
 from tests.simulation.test_operations import drain_site
-from tests.simulation.test_successors import FAST, start_first_campaign
+from tests.simulation.test_successors import FAST, list_patch_inputs, run_campaign, start_first_campaign
 
 
 @pytest.mark.slow
@@ -58,3 +60,27 @@ async def test_repair_with_a_stopped_store_skips_intermediates_of_other_sites(cl
     await asyncio.sleep(25)
     status = await cluster.operators[LYRA].get_status()
     assert [site.repair_block_count for site in status.sites.values()] == [0, 0, 0]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_retired", [True, False], ids=["retired", "rebuilt"])
+def test_successor_recomputes_the_unpublished_outputs_of_a_lost_site(is_retired: bool) -> None:
+    @simulate_cluster(**FAST, shares=(1, 1, 1, 1))
+    async def run_script(cluster: SimulatedCluster) -> None:
+        plan, site = await start_first_campaign(cluster), FURTHER_SITES[0]
+        await cluster.publish_release()
+        rows = read_accepted_rows(cluster.monitor.files, cluster.campaign)
+        cluster.destroy_site(site)
+        await cluster.operators[LYRA].commit_action("a", FenceSite(site))
+        await cluster.wait_for_repairs()
+        if is_retired:
+            await open_changer(cluster, site).retire_site(print)
+        else:
+            await rebuild_site(cluster, site)
+            await wait_until_in_service(cluster, site)
+        await cluster.wait_for_repairs()
+        lost_jobs = {key for key, row in rows.items() if row["site"] == site}
+        assert lost_jobs & list_patch_inputs(plan).keys()
+        assert await run_campaign(cluster, "b", plan, reuse_from="a") >= lost_jobs
+
+    run_script()

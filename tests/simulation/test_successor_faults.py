@@ -49,7 +49,10 @@ def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
             host.start()
         monkeypatch.setattr(ColumnFetcher, "_read_ranges", fail_first_read)
         plan = build_variant_plan(cluster, patch_code="b")
-        assert await run_campaign(cluster, "b", plan, reuse_from="a") == list_patch_inputs(plan).keys()
+        # With `keep_intermediates`, the jobs whose outputs are lost would run again.
+        policy = replace(cluster.settings.policy, keep_intermediates=False)
+        jobs = await run_campaign(cluster, "b", plan, reuse_from="a", policy=policy)
+        assert jobs == list_patch_inputs(plan).keys()
 
     run_script()
 

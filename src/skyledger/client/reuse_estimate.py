@@ -22,6 +22,7 @@ from skyledger.client.succession import Ancestor, Ancestry
 from skyledger.formats.columns import decode_strings, get_null_mask
 from skyledger.formats.digests import hash_input_keys
 from skyledger.formats.manifest import Manifest
+from skyledger.formats.rows_header import get_output_kinds
 from skyledger.formats.software import factorize_uses
 from skyledger.ledger.exclusions import get_operator_exclusions
 from skyledger.net.rpc import RpcError
@@ -31,7 +32,7 @@ from skyledger.plan.graph import BlockGraph
 from skyledger.plan.matching import JobPairs, PlanMatcher, select_exposure_jobs
 from skyledger.plan.plan import Plan
 from skyledger.protocol.control import ExcludeJobs
-from skyledger.protocol.files import FileRef
+from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.operator import SubmitRequest
 from skyledger.protocol.records import BlockRecord
 from skyledger.protocol.software import (
@@ -181,6 +182,7 @@ class _Estimator:
                     self._block_uses[name, block].append(reused)
         self._plan = plan
         self._owners = request.owners
+        self._keeps_intermediates = request.spec.policy.keep_intermediates
         self._sites = sites
         self._reuse = request.spec.reuse or ReuseSpec((), ())
         self._expander = PlanExpander(plan)
@@ -304,6 +306,7 @@ class _Estimator:
         has_readers, rows = self._plan.graph.readers[block], self.row_origins.get(record.seal.manifest)
         origins = rows.origins if rows else self._list_block_origins(ancestor, record)
         has_files = self._owners[block] in ([record.owner] if has_readers else record.holders)
+        has_files &= record.has_original_holder or not self._needs_unpublished_outputs(block)
         by_origin = np.array(
             [self._classify_origin(origin, block, pairs, rules, has_files=has_files) for origin in origins]
         )
@@ -313,6 +316,10 @@ class _Estimator:
             self.mixed_manifests[record.seal.manifest] = record.holders
         outcomes[np.isin(pairs.other_jobs, _list_excluded_jobs(ancestor, record.block))] = _Outcome.UNACCEPTED
         return np.asarray(outcomes)
+
+    def _needs_unpublished_outputs(self, block: int) -> bool:
+        kinds = get_output_kinds(self._plan.pipeline, self._plan.graph.get_stage(block)).values()
+        return FileKind.INPUT in kinds or (self._keeps_intermediates and FileKind.INTERMEDIATE in kinds)
 
     def _list_block_origins(self, ancestor: Ancestor, record: BlockRecord) -> list[_RowOrigin | None]:
         """Return every origin that a row of the accepted block may have, besides operators' exclusions."""

@@ -74,6 +74,14 @@ class BlockRecord(Message, frozen=True):
     # Its intermediates are no longer kept for the stage that repeats it. See `DropRepeatedPacks`.
     drops_repeated_packs: Annotated[bool, AddedIn(5)] = False
 
+    @property
+    def has_original_holder(self) -> bool:
+        """False once `owner` was retired or rebuilt, which loses the unpublished outputs that only it kept.
+
+        A rebuilt site that copies the block's other files is appended to `holders`.
+        """
+        return self.holders[:1] == (self.owner,)
+
 
 class MoveReason(enum.StrEnum):
     FENCE = "fence"  # The owner was silent, or an operator fenced it.

@@ -27,6 +27,7 @@ class MatchRequest(Message, frozen=True):
     versions: list[tuple[str, str]]  # The campaigns and pipeline versions with an equal fingerprint.
     environments: tuple[str, ...]  # `reuse_environments`, which decides for results without a record.
     skips_unreachable: bool  # Treat a file that is on no reachable store as absent, instead of failing.
+    keeps_intermediates: bool  # The successor's policy. It then needs a result's INTERMEDIATE packs too.
     confirmed_records: list[DigestKey] = []  # Of the results whose facts still hold (R18).
 
 
@@ -43,6 +44,7 @@ class SourceBlock(Message, frozen=True):
     holders: tuple[str, ...]
     is_owned: bool  # The answering site owns the block. No other site has the block's INTERMEDIATE packs.
     is_held: bool  # The answering site has stored the block's other files.
+    has_remote_intermediates: bool  # Another site owns the block, and has not been retired or rebuilt since.
 
 
 class AdoptionRequest(Message, frozen=True):

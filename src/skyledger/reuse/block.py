@@ -19,7 +19,7 @@ from skyledger.net.leader import LeaderClient
 from skyledger.net.rpc import RpcError
 from skyledger.plan.matching import JobPairs, PlanMatcher
 from skyledger.plan.plan import Plan
-from skyledger.protocol.files import FileRef
+from skyledger.protocol.files import FileKind, FileRef
 from skyledger.protocol.reuse import (
     READ_SOURCE_BLOCKS,
     MatchRequest,
@@ -69,12 +69,28 @@ class BlockMatcher:
         if repacker.is_exhausted or not len(pairs.jobs):
             return []
         if source.pack_columns == group_pack_columns(repacker.kinds):
-            return await PackAdopter(stores, request, stage.name, block, source).adopt_rows(pairs)
+            optional_packs = await self._find_optional_packs(source.packs)
+            return await PackAdopter(stores, request, stage.name, block, source, optional_packs).adopt_rows(
+                pairs
+            )
         adopter = PackAdopter(stores, request, stage.name, block, source.select_published_outputs())
         contents = await stores.read_file(block.seal.manifest)
         locations = await asyncio.to_thread(read_output_locations, contents, repacker.names)
         batches = await repacker.copy_outputs(locations, await adopter.select_present_pairs(pairs))
         return await adopter.adopt_repacked_rows(batches)
+
+    async def _find_optional_packs(self, packs: Sequence[FileRef]) -> set[FileRef]:
+        """Return the INTERMEDIATE packs that the successor would delete, or that another site keeps."""
+        optional = {pack for pack in packs if pack.kind == FileKind.INTERMEDIATE}
+        # The source may have reused a pack from an earlier campaign's block, with another owner.
+        for campaign in (
+            sorted({pack.campaign for pack in optional}) if self._request.keeps_intermediates else ()
+        ):
+            group = [pack for pack in optional if pack.campaign == campaign]
+            blocks = await self._read_blocks(campaign, sorted({pack.block for pack in group}))
+            remote_blocks = {index for index, block in blocks.items() if block.has_remote_intermediates}
+            optional -= {pack for pack in group if pack.block not in remote_blocks}
+        return optional
 
     async def list_recorded_files(self, source: MatchSource, matcher: PlanMatcher) -> RecordedFiles:
         records: RecordedFiles = {}

@@ -2,7 +2,7 @@
 
 import asyncio
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +15,7 @@ from skyledger.formats.rows_header import Rows, encode_rows
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.plan.arrays import BoolArray, IntArray, sort_unique
 from skyledger.plan.matching import JobPairs
-from skyledger.protocol.files import FileKind, FileRef, hash_manifests
+from skyledger.protocol.files import FileRef, hash_manifests
 from skyledger.protocol.reuse import MatchRequest, SourceBlock
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.protocol.work import MAX_COMPLETION_JOBS, Completion, PackCopy, ReusedRows
@@ -38,8 +38,16 @@ class PackAdopter:
     """Arrays by pack have one more item than the source has packs, which `NO_PACK` selects."""
 
     def __init__(
-        self, stores: StoreClient, request: MatchRequest, stage: str, block: SourceBlock, source: SourceRows
+        self,
+        stores: StoreClient,
+        request: MatchRequest,
+        stage: str,
+        block: SourceBlock,
+        source: SourceRows,
+        optional_packs: Container[FileRef] = (),
     ) -> None:
+        """A row is reusable even if this site lacks its `optional_packs`."""
+        self._optional_packs = optional_packs
         self._stores = stores
         self._request = request
         self._stage = stage
@@ -53,7 +61,7 @@ class PackAdopter:
         self._copies: dict[int, PackCopy] = {}
 
     async def adopt_rows(self, pairs: JobPairs) -> list[Completion]:
-        """Return completions for those of `pairs` whose INPUT and PUBLISHED packs are at this site."""
+        """Return completions for those of `pairs` whose required packs are at this site."""
         await self._copy_partial_packs(pairs := await self.select_present_pairs(pairs))
         return [
             self._build_completion(pairs.select_pairs(slice(start, start + MAX_COMPLETION_JOBS)))
@@ -67,7 +75,7 @@ class PackAdopter:
 
     async def select_present_pairs(self, pairs: JobPairs) -> JobPairs:
         packs = self._source.packs
-        is_required = np.array([*(pack.kind != FileKind.INTERMEDIATE for pack in packs), False])
+        is_required = np.array([*(pack not in self._optional_packs for pack in packs), False])
         indexes = self._list_packs(pairs.other_jobs)
         indexes = indexes[is_required[indexes] | self._block.is_owned]
         self._is_present[indexes] = await ensure_replicas(

@@ -250,6 +250,7 @@ class Reuser:
             sources=sources,
             versions=ledger.spec.reuse.list_reusable_versions(ledger.pipeline, stage),
             environments=stage_spec.reuse_environments,
+            keeps_intermediates=campaign.policy.keep_intermediates,
             skips_unreachable=failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s),
         )
 
@@ -294,6 +295,7 @@ async def read_source_blocks(
             record.holders,
             is_owned=record.owner == source.site,
             is_held=source.holds_accepted_block(record, with_inputs=bool(source.graph.readers[record.block])),
+            has_remote_intermediates=record.owner != source.site and record.has_original_holder,
         )
         for record in map(source.ledger.records.get, query.blocks)
         if record and record.seal
