@@ -75,7 +75,9 @@ Without the count of lost rows, a campaign that was open at the upgrade publishe
 A mispointed image whose jobs copy the rows near their patch looks exactly like a cone of reference stars, and the only pointing's placeholders like a list.
 Both were published without those rows. They are now refused, and the operator of a real cone or list states it with `allow_rows_outside_survey`.
 
-## Not detected
+Counting was not enough: [bug-lost-rows-only-counted](bug-lost-rows-only-counted.md) replaces the sample's size, and the decisions to publish unconfirmed, unchecked and border rows.
+
+## Not detected at first
 
 - In a measured table, a row of an unread image that also lies on an image that the owner read. It is counted as unconfirmed.
 - A single small loss beyond the sampled strip.

@@ -12,6 +12,7 @@ from astropy.wcs import WCS
 
 EXCLUDE_EXIT_CODE = 3
 APERTURE_RADIUS_PIXELS = 4
+OVERLAP_PIXELS = 4  # Neighbours both return these objects, so that publication can compare them.
 ZERO_POINTS_PATH = Path(__file__).with_name("zero_points.json")  # Corrections in magnitudes, by exposure id.
 
 # Neither tool may estimate the background or the noise, which would differ between neighbouring patches.
@@ -61,6 +62,17 @@ def measure_images(list_path, parameters, flux_scales=(1.0,)):
     catalog.write("catalog.ecsv")
 
 
+def trim_catalog(corners):
+    """Remove the objects far outside the patch, where the stack lacks images and its edge cuts stars."""
+    catalog, grid = Table.read("catalog.ecsv"), WCS(fits.getheader("coadd.fits"))
+    if len(catalog):
+        vertices = grid.wcs_world2pix(corners, 0) @ [1, 1j]
+        objects = np.transpose(grid.wcs_world2pix(catalog["ra"], catalog["dec"], 0)) @ [1, 1j]
+        edges = np.roll(vertices, -1) - vertices
+        distances = ((objects[:, None] - vertices) * np.abs(edges) / edges).imag  # Negative inside.
+        catalog[(distances < OVERLAP_PIXELS).all(axis=1)].write("catalog.ecsv", overwrite=True)
+
+
 def measure_forced_sources(inputs, flux_scales):
     """Write forced_source.ecsv: the aperture flux of each object in each image that covers it."""
     catalog, rows, radius = Table.read("catalog.ecsv"), [], APERTURE_RADIUS_PIXELS
@@ -87,4 +99,5 @@ if __name__ == "__main__":
     corrections = json.loads(ZERO_POINTS_PATH.read_text())
     flux_scales = [10 ** (-0.4 * corrections.get(image["exposure_id"], 0)) for image in job["inputs"]]
     measure_images(sys.argv[2], parameters, flux_scales)
+    trim_catalog(job["corners"])
     measure_forced_sources(job["inputs"], flux_scales)

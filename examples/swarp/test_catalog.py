@@ -4,6 +4,7 @@ It costs three CPU-minutes, so .ci/run runs it and `make test` does not.
 """
 
 import contextlib
+import json
 import runpy
 import shutil
 import subprocess
@@ -62,6 +63,8 @@ def test_catalog_matches_one_mosaic_with_no_object_twice(tmp_path):
 
     release = tmp_path / "output/release"
     assert len(set(pq.read_table(release / "provenance/patches")["site"].to_pylist())) == 3
+    account = json.loads((release / "release.json").read_text())["row_accounts"]["catalog"]
+    assert account["matched_count"] == account["dropped_count"] > 100
     catalog, expected = pq.read_table(release / "catalog/dataset"), measure_whole_mosaic(tmp_path / "mosaic")
     matches, separations, _ = get_positions(catalog).match_to_catalog_sky(get_positions(expected))
     assert len(expected) > 3000 and separations.arcsec.max() < 0.01

@@ -134,6 +134,7 @@ class FakeCampaign:
 
     site = SITES[0]
     cluster = CLUSTER
+    has_position_samples = False  # Its rows are like an earlier build's, so its dropped ones need a waiver.
     list_stale_peers = OperatorClient.list_stale_peers
     avoid_stale_peers = OperatorClient.avoid_stale_peers
 
@@ -175,6 +176,8 @@ class FakeCampaign:
     async def request_publication(self, campaign, *, is_check_only, waivers=NO_WAIVERS):
         if blocks := [block for block, record in self.blocks.items() if not record.seal]:
             return PublishReply([f"block {block} is not accepted" for block in blocks])
+        if not self.has_position_samples:
+            waivers = replace(waivers, allows_unconfirmed_rows=True)
         request = BuildRequest(
             await self.get_records(), await self.list_stale_peers(), is_check_only, waivers
         )

@@ -70,19 +70,24 @@ tables = ["forced_source"]
 """
 
 
-def run_stages(plan: Plan) -> FakeSite:
+def run_stages(plan: Plan, excluded_block: int | None = None) -> FakeSite:
+    async def run_block(site: FakeSite, block: int) -> None:
+        await site.run_block(block, exclusion_reason="bright star" if block == excluded_block else None)
+
     async def run_blocks() -> FakeSite:
         site = FakeSite(plan)
         site.start_campaign(NAME)
         async with site.start_worker(8):
             for blocks in plan.graph.stage_blocks.values():
-                await asyncio.gather(*map(site.run_block, blocks))
+                await asyncio.gather(*(run_block(site, block) for block in blocks))
         return site
 
     return asyncio.run(run_blocks())
 
 
 class StageCampaign(FakeCampaign):
+    has_position_samples = True
+
     def __init__(self, site: FakeSite) -> None:
         self.plan = site.plan
         self.release, self.actions, self.history = None, [], []

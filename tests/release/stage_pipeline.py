@@ -82,3 +82,12 @@ def force(job):
         dec=[*[None] * len(ids), *dec, NAN],
     )
     return {"forced_source": table}
+
+
+def list_unmatched_sources(job):
+    """Return sources without an object, at the centres of this patch and of the next."""
+    patches = job.patch ^ np.arange(2)
+    if not job.parameters["includes_own_source"]:
+        patches = patches[1:]
+    ra, dec = compute_positions(patches, job.order, 0.5, 0.5)
+    return {"forced_source": pa.table({"object_id": pa.nulls(len(ra), pa.int64()), "ra": ra, "dec": dec})}

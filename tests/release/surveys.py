@@ -15,6 +15,7 @@ from skyledger.formats.rows import Provenance
 from skyledger.pipeline import PatchBatch
 from skyledger.plan.builder import build_plan
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
+from skyledger.protocol.software import Waivers
 from skyledger.release.publish import check_release
 from skyledger.worker.results import ResultConverter
 from tests.release.campaigns import NAME, FakeCampaign
@@ -52,6 +53,8 @@ def make_survey_plan(directory, pointings=POINTINGS, margin_arcsec=0, cone=None)
 class SurveyCampaign(FakeCampaign):
     """`table` has the (ra, dec) pairs of `list_positions(job)`, and the other table the patch's centre."""
 
+    has_position_samples = True
+
     def __init__(
         self, plan, list_positions, table="sources", excluded_patches=(), get_rows_version=lambda _: 5
     ):
@@ -59,9 +62,9 @@ class SurveyCampaign(FakeCampaign):
         self._excluded_patches, self._get_rows_version = excluded_patches, get_rows_version
         super().__init__(plan)
 
-    def check_account(self):
+    def check_account(self, **waivers):
         """Return the account of `table`, or raise `ReleaseRefusedError`."""
-        return asyncio.run(check_release(self))[1][self._table]
+        return asyncio.run(check_release(self, waivers=Waivers(**waivers)))[1][self._table]
 
     def make_catalog(self, patch):
         return pa.table({"ra": [0.0], "dec": [0.0]})  # `make_patch_outcomes` replaces it.

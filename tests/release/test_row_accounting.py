@@ -9,15 +9,18 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.config.campaign import ConeConfig, Policy
+from skyledger.formats import position_samples
 from skyledger.formats.position_samples import decode_sample, encode_sample
 from skyledger.formats.rows_header import MAX_SAMPLED_ROWS
 from skyledger.plan.healpix import compute_cells, compute_centers, compute_positions
 from skyledger.plan.search import compute_separations
+from skyledger.protocol.software import Waivers
 from skyledger.release import layout
 from skyledger.release.accounting import counting, reading, tasks
 from skyledger.release.accounting.descriptions import describe_row_accounts
 from skyledger.release.accounting.model import JOB_DTYPE
 from skyledger.release.checksums import read_checksums
+from skyledger.release.export import export_release
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
 from skyledger.system.errors import ReleaseRefusedError
@@ -50,6 +53,14 @@ def list_image_sources(errors_arcsec, pointings=POINTINGS, source_count=1000):
 
 def select_nearby(job, positions, radius_deg=0.1):
     return positions[compute_separations(*positions.T, job.ra, job.dec) < radius_deg]
+
+
+def check_unconfirmed_rows(campaign, **waivers):
+    """Return the account of a campaign that needs `--allow-unconfirmed-rows`, and no wider waiver."""
+    with pytest.raises(ReleaseRefusedError, match="--allow-unconfirmed-rows") as refusal:
+        campaign.check_account(allows_border_conflicts=True)
+    assert refusal.value.is_permanent
+    return campaign.check_account(allows_unconfirmed_rows=True, **waivers)
 
 
 def assert_counts_add_up(account):
@@ -161,7 +172,7 @@ def test_each_dithered_field_may_have_its_own_list_of_targets(tmp_path, pointing
     assert (account.row_count, account.lost_count) == (len(pointings) // 2, 0)
 
 
-def test_sources_that_only_the_owner_can_reject_are_not_lost(tmp_path):
+def test_sources_that_only_the_owner_can_reject_are_unconfirmed(tmp_path):
     """A transient is on one image only. A job lacks some images of its neighbours' stars."""
     pointings = [(150 + 0.1 * column, 2 + 0.1 * row) for row in range(4) for column in range(4)]
 
@@ -170,9 +181,8 @@ def test_sources_that_only_the_owner_can_reject_are_not_lost(tmp_path):
         return STARS[::3][np.count_nonzero(offsets < 0.499 * IMAGE_SIDE_DEG, axis=1) == 1]
 
     expected = list_transients(Job(0, 0, 0, list(range(len(pointings)))))
-    assert SurveyCampaign(
-        make_survey_plan(tmp_path, pointings), list_transients
-    ).check_account().row_count == len(expected)
+    campaign = SurveyCampaign(make_survey_plan(tmp_path, pointings), list_transients)
+    assert check_unconfirmed_rows(campaign).row_count == len(expected)
 
 
 def test_allowed_loss_is_counted_in_a_verified_export(survey_plan, tmp_path):
@@ -236,7 +246,7 @@ def measure_stars(job, sigma_arcsec=0.1, detected_fraction=1.0):
 
 @for_both_tables
 @pytest.mark.parametrize("shards_per_task", [1, 16])
-def test_border_objects_in_two_patches_or_none_are_counted(survey_plan, table, shards_per_task, monkeypatch):
+def test_border_objects_in_two_patches_or_none_are_refused(survey_plan, table, shards_per_task, monkeypatch):
     monkeypatch.setattr(tasks, "MAX_TASK_SHARDS", shards_per_task)
     kept_positions = []
 
@@ -245,7 +255,10 @@ def test_border_objects_in_two_patches_or_none_are_counted(survey_plan, table, s
         kept_positions.extend(positions[compute_cells(*positions.T, ORDER) == job.patch])
         return positions
 
-    account = SurveyCampaign(survey_plan, list_positions, table).check_account()
+    campaign = SurveyCampaign(survey_plan, list_positions, table)
+    with pytest.raises(ReleaseRefusedError, match=r"on patch borders twice(.|\n)*--allow-border-conflicts"):
+        campaign.check_account(allows_lost_rows=True)
+    account = campaign.check_account(allows_border_conflicts=True)
     stars = np.unique(np.floor((np.array(kept_positions) - STARS.min(axis=0)) / 0.005 + 0.4), axis=0)
     assert account.duplicate_count == len(kept_positions) - len(stars) > 0
     assert account.omitted_count == len(STARS) - len(stars) > 0
@@ -265,8 +278,9 @@ def test_close_pair_that_both_jobs_resolve_is_no_duplicate(survey_plan):
 
 
 @pytest.mark.parametrize("sigma_arcsec", [0, 0.1])
-def test_faint_sources_that_only_a_neighbor_detects_are_counted(survey_plan, sigma_arcsec):
-    account = SurveyCampaign(survey_plan, lambda job: measure_stars(job, sigma_arcsec, 0.9)).check_account()
+def test_faint_sources_that_only_a_neighbor_detects_are_unconfirmed(survey_plan, sigma_arcsec):
+    campaign = SurveyCampaign(survey_plan, lambda job: measure_stars(job, sigma_arcsec, 0.9))
+    account = check_unconfirmed_rows(campaign, allows_border_conflicts=True)
     assert account.unconfirmed_count == pytest.approx(account.dropped_count / 10, rel=0.2)
     assert_counts_add_up(account)
 
@@ -298,16 +312,64 @@ def test_list_of_targets_wholly_outside_the_survey_is_refused(survey_plan):
         SurveyCampaign(survey_plan, lambda _: [(247, -39)]).check_account()
 
 
-def test_one_faint_source_in_an_otherwise_empty_table_is_not_lost(survey_plan):
+def test_one_faint_source_in_an_otherwise_empty_table_is_unconfirmed(survey_plan):
     position = compute_positions(CENTRAL_PATCH, ORDER, 1.01, 0.5)
     campaign = SurveyCampaign(survey_plan, lambda job: [position] * (job.patch == CENTRAL_PATCH))
-    assert campaign.check_account().unconfirmed_count == 1
+    assert check_unconfirmed_rows(campaign).unconfirmed_count == 1
 
 
-def test_large_leaves_and_samples_are_compared_in_part(survey_plan, monkeypatch):
+def test_large_leaves_and_samples_are_compared_in_full(survey_plan, monkeypatch):
     monkeypatch.setattr(reading, "MAX_WHOLE_LEAF_BYTES", 0)
     account = SurveyCampaign(survey_plan, list_image_sources({}, source_count=3000)).check_account()
+    assert account.matched_count == account.dropped_count > 4096 * len(survey_plan.patches)
+
+
+def test_rows_beyond_the_sample_are_refused(survey_plan, monkeypatch):
+    monkeypatch.setattr(position_samples, "MAX_SAMPLED_ROWS", 100)
+    account = check_unconfirmed_rows(SurveyCampaign(survey_plan, list_image_sources({}, source_count=100)))
     assert account.unchecked_count == account.dropped_count - account.matched_count > 0
+
+
+def test_list_that_every_job_returns_may_exceed_the_sample(survey_plan, monkeypatch):
+    monkeypatch.setattr(position_samples, "MAX_SAMPLED_ROWS", 100)
+    account = SurveyCampaign(survey_plan, lambda _: STARS[::20]).check_account()
+    assert (account.row_count, account.unchecked_count > 0) == (len(STARS[::20]), True)
+
+
+@pytest.mark.parametrize("sigma_arcsec", [0, 0.05])
+def test_visit_that_its_patch_lacks_does_not_match_another_visit(survey_plan, sigma_arcsec):
+    star = np.array(compute_positions(CENTRAL_PATCH, ORDER, 1.05, 0.5))
+    owner = compute_cells(*star, ORDER)
+
+    def list_visits(job, missing_count):
+        visit_count = {CENTRAL_PATCH: 5, owner.item(): 5 - missing_count}.get(job.patch, 0)
+        offsets = np.random.default_rng(job.patch).normal(0, sigma_arcsec * ARCSECOND_DEG, (visit_count, 2))
+        return star + offsets
+
+    assert SurveyCampaign(survey_plan, lambda job: list_visits(job, 0)).check_account().matched_count == 5
+    campaign = SurveyCampaign(survey_plan, lambda job: list_visits(job, 1))
+    assert campaign.check_account(allows_lost_rows=True).matched_count == 4
+    with pytest.raises(ReleaseRefusedError, match="lacks"):
+        campaign.check_account()
+
+
+@pytest.mark.slow
+def test_release_records_the_refusals_that_were_waived(survey_plan, tmp_path):
+    def list_positions(job):
+        return [*measure_stars(job, 0.15, 0.9), *[(0, 0)] * (job.patch == CENTRAL_PATCH)]
+
+    campaign = SurveyCampaign(survey_plan, list_positions)
+    with pytest.raises(ReleaseRefusedError, match="--allow-lost-rows"):
+        campaign.check_account(allows_unconfirmed_rows=True, allows_border_conflicts=True)
+    with pytest.raises(ReleaseRefusedError) as refusal:
+        campaign.check_account()
+    waivers = Waivers(allows_lost_rows=True, allows_border_conflicts=True)
+    asyncio.run(publish_release(campaign, waivers=waivers))
+    asyncio.run(export_release(campaign, directory := tmp_path / "release"))
+    assert verify_release(directory).problems == []
+    problems = json.loads((directory / layout.OPERATIONS_PATH).read_text())["allowed_row_problems"]
+    assert len(problems) == 3
+    assert problems == [reason for reason in refusal.value.reasons if not reason.startswith("next step")]
 
 
 def test_sample_has_each_other_patch_and_the_nearest_rows():
@@ -411,8 +473,8 @@ def test_lost_row_count_equals_brute_force(radius_deg, excluded_fraction):
     assert counting.count_lost_rows(jobs, jobs[(kept == 0) & (dropped > 0)], order, radius_deg) == expected
 
 
-def test_whole_images_of_an_earlier_build_are_published_as_unchecked(survey_plan):
+def test_whole_images_of_an_earlier_build_are_unchecked(survey_plan):
     pipeline = list_image_sources({}, source_count=100)
-    account = SurveyCampaign(survey_plan, pipeline, get_rows_version=lambda _: 4).check_account()
+    account = check_unconfirmed_rows(SurveyCampaign(survey_plan, pipeline, get_rows_version=lambda _: 4))
     assert account.unchecked_count == account.dropped_count > 0
     assert account.unchecked_patch_count == len(survey_plan.patches)

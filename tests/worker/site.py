@@ -175,9 +175,9 @@ class FakeSite:
         poll_count = len(self.polls)
         await wait_until(lambda: len(self.polls) > poll_count and not self.polls[-1].leases)
 
-    async def run_block(self, block: int) -> pa.Table:
+    async def run_block(self, block: int, **lease_fields: object) -> pa.Table:
         """Lease all jobs of `block`, and return its manifest."""
-        self.grant_lease(block)
+        self.grant_lease(block, **lease_fields)
         await wait_until(
             lambda: self.failures or len(self.list_done_jobs(block)) == self.plan.graph.job_counts[block]
         )

@@ -127,6 +127,9 @@ class Client:
         timeout_s: float | None = None,
         allow_mixed_software: bool = False,
         allow_unobserved: bool = False,
+        allow_lost_rows: bool = False,
+        allow_unconfirmed_rows: bool = False,
+        allow_border_conflicts: bool = False,
     ) -> PublishedRelease:
         """Commit the release. With `wait`, first wait for the campaign, and retry transient failures."""
         from skyledger.release import publish
@@ -134,7 +137,13 @@ class Client:
 
         if timeout_s is not None and not wait:
             raise InputError("timeout_s requires wait=True")
-        waivers = Waivers(allow_mixed_software, allow_unobserved)
+        waivers = Waivers(
+            allow_mixed_software,
+            allow_unobserved,
+            allow_lost_rows,
+            allow_unconfirmed_rows,
+            allow_border_conflicts,
+        )
 
         async def publish_campaign(client: OperatorClient) -> PublishedRelease:
             if wait:

@@ -25,6 +25,7 @@ from skyledger.cli.common import (
     print_text,
     run_as_operator,
 )
+from skyledger.cli.row_waivers import BorderConflictsOption, LostRowsOption, UnconfirmedRowsOption
 from skyledger.client.operator import OperatorClient
 from skyledger.ledger.results import count_results_by_version
 from skyledger.protocol.operator import CampaignRecords, Status
@@ -64,14 +65,22 @@ def run_check(
     campaign: CampaignOption = None,
     allows_mixed_software: MixedSoftwareOption = False,
     allows_unobserved: UnobservedOption = False,
+    allows_lost_rows: LostRowsOption = False,
+    allows_unconfirmed_rows: UnconfirmedRowsOption = False,
+    allows_border_conflicts: BorderConflictsOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """List every reason why the release would be refused. Publishes nothing."""
+    waivers = Waivers(
+        allows_mixed_software,
+        allows_unobserved,
+        allows_lost_rows,
+        allows_unconfirmed_rows,
+        allows_border_conflicts,
+    )
 
     async def check_campaign(client: OperatorClient) -> tuple[Status, CampaignRecords, dict[str, RowAccount]]:
-        name, accounts = await check_release(
-            client, campaign, waivers=Waivers(allows_mixed_software, allows_unobserved)
-        )
+        name, accounts = await check_release(client, campaign, waivers=waivers)
         return await client.get_status(name), await client.get_records(name), accounts
 
     status, records, accounts = run_as_operator(cluster_path, site, check_campaign)
@@ -111,6 +120,9 @@ def run_publish(
     ] = None,
     allows_mixed_software: MixedSoftwareOption = False,
     allows_unobserved: UnobservedOption = False,
+    allows_lost_rows: LostRowsOption = False,
+    allows_unconfirmed_rows: UnconfirmedRowsOption = False,
+    allows_border_conflicts: BorderConflictsOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Commit the release to the ledger, or list every reason for refusing it."""
@@ -122,6 +134,9 @@ def run_publish(
         timeout_s=timeout_s,
         allow_mixed_software=allows_mixed_software,
         allow_unobserved=allows_unobserved,
+        allow_lost_rows=allows_lost_rows,
+        allow_unconfirmed_rows=allows_unconfirmed_rows,
+        allow_border_conflicts=allows_border_conflicts,
     )
     if as_json:
         print_json(release)

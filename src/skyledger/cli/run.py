@@ -8,12 +8,14 @@ from typing import Annotated
 import typer
 
 from skyledger.cli.common import JsonOption, format_catalog_rows, print_diagnostic, print_json, run_coroutine
+from skyledger.cli.row_waivers import BorderConflictsOption, LostRowsOption, UnconfirmedRowsOption
 from skyledger.cli.signals import cancel_on_signal
 from skyledger.client.software_review import describe_unobserved_stages
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.config.scenario import Scenario, load_scenario
 from skyledger.pipeline.loader import verify_pipeline
 from skyledger.pipeline.versions import pin_pipeline
+from skyledger.protocol.software import Waivers
 from skyledger.release.accounting.descriptions import describe_row_accounts
 from skyledger.release.environments import decode_software_report
 from skyledger.release.layout import SOFTWARE_PATH
@@ -51,6 +53,9 @@ def run_scenario_file(
     keep_data: KeepDataOption = False,
     dashboard: DashboardOption = False,
     as_json: JsonOption = False,
+    allows_lost_rows: LostRowsOption = False,
+    allows_unconfirmed_rows: UnconfirmedRowsOption = False,
+    allows_border_conflicts: BorderConflictsOption = False,
 ) -> None:
     """Start the sites on this machine, run a scenario with its faults, and export the release."""
     try:
@@ -59,8 +64,16 @@ def run_scenario_file(
     except SkyledgerError as error:
         report_failed_start(output_directory, error)
         raise
+    waivers = Waivers(
+        allows_lost_rows=allows_lost_rows,
+        allows_unconfirmed_rows=allows_unconfirmed_rows,
+        allows_border_conflicts=allows_border_conflicts,
+    )
     options = TestbedOptions(
-        keep_data=keep_data, serve_dashboards=dashboard, restart_workers=scenario.has_user_code
+        keep_data=keep_data,
+        serve_dashboards=dashboard,
+        restart_workers=scenario.has_user_code,
+        waivers=waivers,
     )
     with open_progress_display() as display:
         run = run_scenario(scenario, output_directory, options, display.show_status)

@@ -26,7 +26,7 @@ _READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", b"SLR\x03", b"SLR\x04", ROWS_MAGIC)
 DIGEST_BYTES = 32
 MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500
-MAX_SAMPLED_ROWS = 4096  # Of one job's dropped rows, and of its rows beside its border.
+MAX_SAMPLED_ROWS = 2**16 - 1  # Of one job's dropped rows, and of its rows beside its border.
 
 Records = NDArray[np.void]
 USAGE_DTYPE = np.dtype([("duration_s", "<f4"), ("peak_memory_mib", "<i4")])  # 0 means not measured.

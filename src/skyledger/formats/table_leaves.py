@@ -56,6 +56,7 @@ class TableLeaves(NamedTuple):
     leaf: Leaf
     located_rows: pa.Table  # Including those outside the patch. Of a dependent table, all rows.
     unlocated_rows: pa.Table
+    own_cells: IntArray | None = None  # Of a dependent table's rows that are located by their own position.
 
 
 def index_returned_objects(catalog: pa.Table, patch: int, order: int) -> Objects:
@@ -153,7 +154,8 @@ def _encode_dependent_table(
     rows = rows[np.lexsort((ids[rows], cells[rows]))]
     id_column = "object_id", convert_to_arrow(ids[rows], is_unmatched[rows])
     leaf = build_leaf(table, rows, patch, cells[rows], id_column)
-    return TableLeaves(leaf._replace(dropped_row_count=int((is_own & ~is_kept).sum())), table, unlocated_rows)
+    leaf = leaf._replace(dropped_row_count=int((is_own & ~is_kept).sum()))
+    return TableLeaves(leaf, table, unlocated_rows, cells[is_own])
 
 
 def count_leaf_rows(table: pa.Table, objects: Objects | None, patch: int, order: int) -> int:

@@ -89,6 +89,15 @@ class RowComparisonRequest(Message, frozen=True):
     compared_indexes: list[int]  # The `blocks` whose jobs' rows to account for. The others surround them.
 
 
+class UndecidedPairs(Message, frozen=True):
+    """Close rows of two patches whose jobs dropped no row. See `release.accounting.chance_pairs`."""
+
+    counts: list[int]  # Of distinct positions, for each of `PAIR_RADII_ARCSEC`.
+    expected_counts: list[float]
+    row_count: int
+    closest: tuple[float, int] | None  # The arcseconds and the `_healpix_29` of the closest pair.
+
+
 class RowComparison(Message, frozen=True):
     """Of one table. The records and counts are defined in `release.accounting.model` and `RowAccount`."""
 
@@ -98,6 +107,7 @@ class RowComparison(Message, frozen=True):
     omitted_count: int
     border_cells: list[int]  # The `_healpix_29` of at most one duplicated or omitted object.
     unchecked_patch_count: int
+    undecided_pairs: UndecidedPairs
 
 
 class FileQuery(Message, frozen=True):

@@ -14,7 +14,7 @@ class RowAccount(msgspec.Struct, frozen=True, kw_only=True):
     excluded_count: int = 0  # In an excluded patch.
     outside_survey_count: int = 0  # Of a table whose positions do not come from the images.
     unconfirmed_count: int = 0  # The patch that contains it read the same images, and has no such row.
-    lost_count: int = 0  # Above 0 only with `policy.allow_distant_rows`.
+    lost_count: int = 0  # Above 0 only if the operator allowed it.
     unchecked_count: int = 0  # Its position was not recorded, or not compared.
     # Objects on a patch border that two jobs measured at different positions.
     duplicate_count: int = 0  # Both keep it.

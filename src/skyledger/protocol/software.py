@@ -135,6 +135,9 @@ class Waivers(Message, frozen=True):
 
     allows_mixed_software: bool = False
     allows_unobserved: bool = False
+    allows_lost_rows: bool = False  # Includes the next.
+    allows_unconfirmed_rows: bool = False
+    allows_border_conflicts: bool = False
 
 
 NO_WAIVERS = Waivers()

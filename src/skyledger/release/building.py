@@ -67,10 +67,12 @@ async def build_release(stores: StoreClient, request: BuildRequest) -> PublishRe
                 with continue_after_refusal():
                     await reasons_task
                 with continue_after_refusal():
-                    accounts = await accounts_task
+                    accounts, row_problems = await accounts_task
                 mixtures = [finding.text for finding in findings if finding.kind == FindingKind.CONFLICT]
-                contents = await asyncio.to_thread(encode_history_documents, records, software, mixtures)
-                contents |= await catalog_task
+                contents = await catalog_task
+        contents |= await asyncio.to_thread(
+            encode_history_documents, records, software, mixtures, row_problems
+        )
         contents[layout.ROW_ACCOUNTS_PATH] = layout.encode_json(accounts)
         release = await asyncio.to_thread(describe_release, records, contents)
         if not request.is_check_only:
@@ -155,11 +157,16 @@ async def _check_external_inputs(stores: StoreClient, request: BuildRequest, pla
 
 
 def encode_history_documents(
-    records: CampaignRecords, software: SoftwareReport, software_mixtures: Sequence[str] = ()
+    records: CampaignRecords,
+    software: SoftwareReport,
+    software_mixtures: Sequence[str] = (),
+    row_problems: Sequence[str] = (),
 ) -> dict[str, bytes]:
     return {
         layout.OWNERSHIP_PATH: layout.encode_json(build_ownership(records)),
-        layout.OPERATIONS_PATH: layout.encode_json(build_operations(records, software_mixtures)),
+        layout.OPERATIONS_PATH: layout.encode_json(
+            build_operations(records, software_mixtures, row_problems)
+        ),
         layout.SOFTWARE_PATH: layout.encode_json(software),
     }
 

@@ -43,9 +43,12 @@ class Operations(msgspec.Struct, frozen=True, omit_defaults=True):
     reuse: ReuseSpec | None = None
     allowed_software_mixtures: list[str] = []  # The refusals that `--allow-mixed-software` overrode.
     required_site_count: int = REQUIRED_SITE_COUNT  # 1 for a lone site (R25.5).
+    allowed_row_problems: list[str] = []  # Waived refusals for missing or repeated rows, from version 6.
 
 
-def build_operations(records: CampaignRecords, software_mixtures: Sequence[str] = ()) -> Operations:
+def build_operations(
+    records: CampaignRecords, software_mixtures: Sequence[str] = (), row_problems: Sequence[str] = ()
+) -> Operations:
     audit_log = [_build_entry(*item) for item in iterate_effects(records)]
     pipelines, reuse = records.list_pipelines(), records.spec.reuse
     # An ancestor may predate the check for credentials. If this campaign does too, `verify` compares them.
@@ -58,6 +61,7 @@ def build_operations(records: CampaignRecords, software_mixtures: Sequence[str] 
         spell_non_finite_floats(reuse),
         list(software_mixtures),
         records.spec.required_site_count,
+        list(row_problems),
     )
 
 

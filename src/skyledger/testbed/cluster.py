@@ -28,6 +28,7 @@ from skyledger.net.transport import open_network
 from skyledger.node.formation import SEED_DIRECTORY, draw_cluster_id
 from skyledger.node.setup import initialize_cluster
 from skyledger.node.stamp import build_stamp, write_stamp
+from skyledger.protocol.software import NO_WAIVERS, Waivers
 from skyledger.system.clock import get_time
 from skyledger.system.disk import LocalDisk
 from skyledger.system.errors import InputError
@@ -58,6 +59,7 @@ class TestbedOptions:
     worker_command: Sequence[str] = SKYLEDGER_COMMAND  # "node worker --cluster ..." is appended.
     registry_launcher: Sequence[str] = PYTHON_MODULE_COMMAND  # A module and its arguments are appended.
     wrap_network: Callable[[Network], Network] | None = None  # Lets a caller observe each operator's calls.
+    waivers: Waivers = NO_WAIVERS  # For each release.
 
 
 DEFAULT_OPTIONS = TestbedOptions()
@@ -71,11 +73,13 @@ class Testbed:
         cluster: ClusterConfig,
         restart_workers: bool = False,
         cluster_id: str = "",
+        waivers: Waivers = NO_WAIVERS,
     ) -> None:
         self.scenario = scenario
         self.paths = paths
         self.cluster = cluster
         self.cluster_id = cluster_id
+        self.waivers = waivers
         self.nodes: list[LocalNode] = []
         self.links: list[Link] = []
         self.operators: dict[str, OperatorClient] = {}  # By site.
@@ -151,7 +155,7 @@ async def open_testbed(
         _form_cluster(cluster, paths, cluster_id := draw_cluster_id(random.Random()))
         await asyncio.to_thread(_prepare_storage, scenario, paths)
 
-        testbed = Testbed(scenario, paths, cluster, options.restart_workers, cluster_id)
+        testbed = Testbed(scenario, paths, cluster, options.restart_workers, cluster_id, options.waivers)
         group = await stack.enter_async_context(open_process_group(paths.logs))
         for proxy in cluster.proxies:
             is_local = proxy.sites[0] == proxy.sites[1]

@@ -4,10 +4,12 @@ import asyncio
 import logging
 from functools import partial
 
+from msgspec.structs import replace
+
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.operator import FINAL_STATES, Status
 from skyledger.protocol.records import Release
-from skyledger.protocol.software import MIXTURE_REMEDY, Waivers
+from skyledger.protocol.software import MIXTURE_REMEDY
 from skyledger.release.export import export_release
 from skyledger.release.layout import ReleaseSummary
 from skyledger.release.publish import publish_release
@@ -18,7 +20,6 @@ from skyledger.testbed.monitor import StatusMonitor
 
 logger = logging.getLogger(__name__)
 
-_WAIVERS = Waivers(allows_unobserved=True)  # All workers of a run are on one machine.
 _RUN_REMEDY = (
     "next step: if jobs write that file, list it in unchecked_inputs; otherwise repeat the run, and do not "
     "change the pipeline's software until it has ended"
@@ -106,8 +107,9 @@ class Publisher:
             sites = self._list_publication_sites()
             return bool(sites) and site not in sites
 
+        waivers = replace(self._testbed.waivers, allows_unobserved=True)  # All workers are on one machine.
         attempt = asyncio.create_task(
-            publish_release(self._testbed.operators[site], self._campaign, waivers=_WAIVERS)
+            publish_release(self._testbed.operators[site], self._campaign, waivers=waivers)
         )
         superseded = asyncio.create_task(self._monitor.wait_until(is_superseded))
         try:

@@ -11,7 +11,7 @@ from skyledger.formats.catalog import Leaf, compute_row_cells, read_degrees
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.formats.position_samples import encode_sample
 from skyledger.formats.rows_header import PositionFault, TableSummary
-from skyledger.plan.arrays import FloatArray
+from skyledger.plan.arrays import FloatArray, IntArray
 from skyledger.plan.search import compute_separations
 
 # Rounding, and an image that crosses ra = 0, can exceed 360 and 90.
@@ -20,12 +20,23 @@ _MAX_DEC_DEG = 91
 
 
 def summarize_table(
-    table: pa.Table, leaf: Leaf, patch: int, order: int, cone: tuple[float, float, float] | None
+    table: pa.Table,
+    leaf: Leaf,
+    patch: int,
+    order: int,
+    cone: tuple[float, float, float] | None,
+    own_cells: IntArray | None = None,
 ) -> TableSummary:
-    """`cone` contains the patch's images. It is None if the table is not trimmed by its own positions."""
+    """`cone` contains the patch's images. It is None if the table is not trimmed by its own positions.
+
+    `own_cells` are then the `_healpix_29` of any rows that are, because they name no object.
+    """
     large_columns = list_large_integer_columns(table) if leaf.row_count else ()
     if cone is None or not table.num_rows:
-        return TableSummary(leaf.dropped_row_count, large_integer_columns=large_columns, position_sample=b"")
+        sample = b"" if own_cells is None else encode_sample(own_cells, patch, order)
+        return TableSummary(
+            leaf.dropped_row_count, large_integer_columns=large_columns, position_sample=sample
+        )
     fault = PositionFault.NONE if leaf.row_count else find_position_fault(table, *cone)
     sample = encode_sample(compute_row_cells(table)[1], patch, order)
     return TableSummary(leaf.dropped_row_count, hash_positions(table), fault, large_columns, sample)

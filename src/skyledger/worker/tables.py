@@ -93,13 +93,13 @@ class TableEncoder:
         allows_unlocated = self._allows_unlocated(name)
         if name == CATALOG_OUTPUT:
             table, unlocated_rows = split_unlocated_objects(table) if allows_unlocated else (table, table[:0])
-            leaf = encode_leaf(table, patch, order)
+            leaf, own_cells = encode_leaf(table, patch, order), None
         else:
-            leaf, table, unlocated_rows = encode_table_leaves(
+            leaf, table, unlocated_rows, own_cells = encode_table_leaves(
                 table, objects, patch, order, allows_unlocated=allows_unlocated
             )
         cone = None if objects else (batch.ra[self.index], batch.dec[self.index], batch.input_radius_deg)
-        return EncodedTable(leaf, summarize_table(table, leaf, patch, order, cone)), unlocated_rows
+        return EncodedTable(leaf, summarize_table(table, leaf, patch, order, cone, own_cells)), unlocated_rows
 
     def _find_objects(self, batch: PatchBatch, table: pa.Table, catalog: pa.Table | None) -> Objects | None:
         """Return the objects that the rows of `table` name, or None if it is independent."""

@@ -23,13 +23,15 @@ from skyledger.plan.search import compute_separations
 from skyledger.plan.shards import Shards
 from skyledger.protocol.release import RowComparison, RowComparisonRequest
 from skyledger.release.accepted import read_manifests
+from skyledger.release.accounting.chance_pairs import estimate_chance_pairs, summarize_pairs
 from skyledger.release.accounting.matching import (
     COPY_RADIUS_ARCSEC,
     JobRows,
+    find_border_pairs,
     find_copies,
-    find_duplicates,
     find_nearest,
     find_omissions,
+    find_surplus_rows,
     list_surrounding_cells,
 )
 from skyledger.release.accounting.model import (
@@ -39,14 +41,14 @@ from skyledger.release.accounting.model import (
     MAX_STRAY_ROWS,
     Fate,
 )
-from skyledger.release.accounting.reading import ShardTable, read_leaf_cells
+from skyledger.release.accounting.reading import MAX_CONCURRENT_LEAVES, ShardTable, read_leaf_cells
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import process_items
 
-MAX_CONCURRENT_LEAVES = 16
 MAX_EXAMINED_MATCHES = 64  # Of one job's remeasured rows. Each is compared with all of the job's images.
 
 _UNMATCHED = -1
+_BORDER_SAMPLE_LIMITS = (4096, MAX_SAMPLED_ROWS)  # The first is that of b6e99315.
 
 ExpanderLoader = Callable[[], Awaitable[PlanExpander]]
 
@@ -91,7 +93,17 @@ class _TableComparison:
             contradicting_patches = await asyncio.to_thread(
                 self._compare_with_images, await load_expander(), rows, fates, distances, is_overruled
             )
-        duplicate_cells = await asyncio.to_thread(find_duplicates, border, kept, dropped)
+        pairs = await asyncio.to_thread(find_border_pairs, border, kept, dropped)
+        # A job that returns rows beyond its border would have returned the other object too.
+        overlapping = [item.patches[item.dropped_counts > 0] for item in self._tables.values()]
+        is_duplicate = np.asarray(np.isin(pairs.patches, np.concatenate(overlapping)).any(axis=0))
+        duplicate_cells = pairs.cells[is_duplicate]
+        row_counts = np.concatenate([table.row_counts for table in tables])
+        undecided_pairs = await summarize_pairs(
+            pairs.select_pairs(~is_duplicate),
+            await asyncio.to_thread(estimate_chance_pairs, row_counts, border, self._order),
+            self._read_leaf,
+        )
         jobs = await asyncio.to_thread(_summarize_jobs, tables, rows, fates, distances)
         jobs["has_contradiction"] = np.isin(jobs["patch"], list(contradicting_patches))
         np.add.at(jobs["overruled_count"], jobs["patch"].searchsorted(rows.job_patches[is_overruled]), 1)
@@ -102,6 +114,7 @@ class _TableComparison:
             omitted_count=len(omitted_cells),
             border_cells=np.append(duplicate_cells, omitted_cells)[:1].tolist(),
             unchecked_patch_count=sum(map(_count_unchecked_patches, tables)),
+            undecided_pairs=undecided_pairs,
         )
 
     async def _load_shards(self, shards: list[int]) -> None:
@@ -140,6 +153,11 @@ class _TableComparison:
         table = self._tables.get(self._shards.find_shards(np.array([patch]), self._order).item())
         return table, table.find_job(patch) if table else None
 
+    async def _read_leaf(self, patch: int) -> IntArray:
+        table, job = self._find_job(patch)
+        assert table is not None and job is not None
+        return await read_leaf_cells(self._stores, table.get_leaf_range(job), table.holders)
+
     async def _match_leaves(self, rows: JobRows) -> IntArray:
         """Return the fate of each of the dropped `rows`, as far as its owner's leaf tells it."""
         fates, owners = (
@@ -150,11 +168,18 @@ class _TableComparison:
         def match_leaf(indexes: IntArray, leaf: IntArray) -> None:
             for job_rows in _group_indexes(indexes, rows.job_patches):
                 fates[job_rows[find_copies(rows.cells[job_rows], leaf)]] = Fate.COPIED
-            indexes = indexes[fates[indexes] == _UNMATCHED]
-            others, distances = find_nearest(rows.cells[indexes], leaf)
-            fates[indexes[others >= 0]] = Fate.REMEASURED
+            inexact = indexes[fates[indexes] == _UNMATCHED]
+            others, distances = find_nearest(rows.cells[inexact], leaf)
+            fates[inexact[others >= 0]] = Fate.REMEASURED
             # An equal position that `find_copies` did not match is a row more than the owner has.
-            fates[indexes[(distances > 0) & (distances <= COPY_RADIUS_ARCSEC)]] = Fate.COPIED
+            fates[inexact[(distances > 0) & (distances <= COPY_RADIUS_ARCSEC)]] = Fate.COPIED
+            # A third patch may publish a row beside a border.
+            matched = indexes[
+                (fates[indexes] != _UNMATCHED) & ~is_beside_border(rows.cells[indexes], self._order)
+            ]
+            for job_rows in _group_indexes(matched, rows.job_patches):
+                is_inexact = fates[job_rows] == Fate.REMEASURED
+                fates[job_rows[find_surplus_rows(rows.cells[job_rows], is_inexact, leaf)]] = _UNMATCHED
 
         async def match_owner(indexes: IntArray) -> None:
             table, job = self._find_job(owners.item(indexes[0]))
@@ -163,8 +188,7 @@ class _TableComparison:
             elif table.is_excluded[job]:
                 fates[indexes] = Fate.EXCLUDED
             elif table.row_counts[job]:
-                leaf = await read_leaf_cells(self._stores, table.get_leaf_range(job), table.holders)
-                await asyncio.to_thread(match_leaf, indexes, leaf)
+                await asyncio.to_thread(match_leaf, indexes, await self._read_leaf(table.patches.item(job)))
 
         groups = await asyncio.to_thread(lambda: list(_group_indexes(owners.argsort(kind="stable"), owners)))
         await process_items(match_owner, groups, MAX_CONCURRENT_LEAVES)
@@ -182,8 +206,12 @@ class _TableComparison:
         )
         fates[indexes[others >= 0]] = Fate.REMEASURED
         indexes = indexes[others < 0]
+        owners = get_parent_cells(rows.cells[indexes], self._order)
+        others, _ = find_nearest(
+            rows.cells[indexes], dropped.cells, lambda row, other: dropped.job_patches[other] == owners[row]
+        )
+        fates[indexes[others >= 0]] = Fate.OMITTED  # Also the rows of any third job that returned the object.
         indexes = indexes[find_omissions(rows.select_rows(indexes), dropped, self._order)]
-        fates[indexes] = Fate.OMITTED
         cells = rows.cells[indexes]
         return cells[get_parent_cells(cells, self._order) < rows.job_patches[indexes]]
 
@@ -322,4 +350,5 @@ def _count_unchecked_patches(table: ShardTable) -> int:
     border_counts = np.bincount(
         table.patches.searchsorted(table.border_rows.job_patches), minlength=len(table.patches)
     )
-    return int(np.count_nonzero(~table.has_sample & ~table.is_excluded | (border_counts == MAX_SAMPLED_ROWS)))
+    is_truncated = np.isin(border_counts, _BORDER_SAMPLE_LIMITS)
+    return int(np.count_nonzero(~table.has_sample & ~table.is_excluded | is_truncated))

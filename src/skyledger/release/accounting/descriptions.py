@@ -19,7 +19,7 @@ def _describe_account(table: str, account: RowAccount) -> Iterator[str]:
         "in excluded patches": account.excluded_count,
         "outside the survey": account.outside_survey_count,
         "not confirmed by the patch that contains them": account.unconfirmed_count,
-        "LOST, which allow_distant_rows permits": account.lost_count,
+        "LOST, which the operator allowed": account.lost_count,
         "not checked": account.unchecked_count,
     }
     if account.unlocated_count:

@@ -33,6 +33,17 @@ class JobRows(NamedTuple):
         return JobRows(self.cells[rows], self.job_patches[rows])
 
 
+class BorderPairs(NamedTuple):
+    """Published rows of two patches within `MATCH_RADIUS_ARCSEC`."""
+
+    cells: IntArray  # Of the row in the patch with the higher number.
+    patches: IntArray  # With the shape (2, pairs).
+    distances: FloatArray  # In arcseconds.
+
+    def select_pairs(self, is_selected: BoolArray) -> "BorderPairs":
+        return BorderPairs(self.cells[is_selected], self.patches[:, is_selected], self.distances[is_selected])
+
+
 def find_copies(cells: IntArray, candidates: IntArray) -> BoolArray:
     """Return whether each of the ascending `cells` equals a candidate that no earlier one has matched."""
     indexes = candidates.searchsorted(cells) + np.arange(len(cells)) - cells.searchsorted(cells)
@@ -72,8 +83,29 @@ def find_nearest(
     return nearest, nearest_distances
 
 
-def find_duplicates(rows: JobRows, kept: JobRows, dropped: JobRows) -> IntArray:
-    """Return the cells of the kept `rows` that repeat an object of a patch with a lower number.
+def find_surplus_rows(cells: IntArray, is_inexact: BoolArray, candidates: IntArray) -> IntArray:
+    """Return the indexes of inexactly matched `cells` that outnumber the `candidates` around them.
+
+    `cells` are one job's, ascending. A lost visit of a star is nearest to the published row of another visit.
+    """
+
+    def count_surrounding_rows(centers: IntArray, others: IntArray, order: int) -> IntArray:
+        parents, others = get_parent_cells(centers, order)[:, None], get_parent_cells(others, order)
+        surrounding = np.hstack([parents, find_neighbors(parents[:, 0], order)])
+        counts: IntArray = others.searchsorted(surrounding, "right") - others.searchsorted(surrounding)
+        return np.asarray(counts.sum(axis=1))
+
+    indexes = np.flatnonzero(is_inexact)
+    counts = count_surrounding_rows(cells[indexes], cells, MATCH_ORDER)
+    indexes, counts = indexes[counts > 1], counts[counts > 1]
+    # The nine wider cells contain every possible match of a row in the nine narrower ones.
+    counts -= count_surrounding_rows(cells[indexes], candidates, MATCH_ORDER - 1)
+    parents = get_parent_cells(cells[indexes], MATCH_ORDER - 1)
+    return indexes[np.arange(len(indexes)) - parents.searchsorted(parents) < counts]
+
+
+def find_border_pairs(rows: JobRows, kept: JobRows, dropped: JobRows) -> BorderPairs:
+    """Return the kept `rows` that may repeat an object of a patch with a lower number.
 
     Two rows are different objects if either job also returned a better match for the other's row.
     """
@@ -93,7 +125,8 @@ def find_duplicates(rows: JobRows, kept: JobRows, dropped: JobRows) -> IntArray:
         measure_better_matches(rows.cells, partners.job_patches),
         measure_better_matches(partners.cells, rows.job_patches),
     )
-    return rows.cells[distances[is_paired] < better_distances]
+    pairs = BorderPairs(rows.cells, np.array([rows.job_patches, partners.job_patches]), distances[is_paired])
+    return pairs.select_pairs(pairs.distances < better_distances)
 
 
 def find_omissions(rows: JobRows, dropped: JobRows, order: int) -> BoolArray:

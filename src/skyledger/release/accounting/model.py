@@ -1,6 +1,7 @@
 """What a store finds out about the rows that each job dropped."""
 
 import enum
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,7 +17,7 @@ class Fate(enum.IntEnum):
     COPIED = 0  # The owner publishes the same position.
     REMEASURED = 1  # Another patch publishes a position within `MATCH_RADIUS_ARCSEC`.
     EXCLUDED = 2  # The owner is excluded.
-    OMITTED = 3  # The owner measured it in the job's patch.
+    OMITTED = 3  # The owner measured it in another patch.
     DECLINED = 4  # Unpublished, although the owner read all of the job's images near it.
     DOUBTFUL = 5  # Unpublished. The owner read the job's nearest image, but not another one near it.
     DOUBTFUL_MATCH = 6  # Like REMEASURED, but near an image that the owner did not read.
@@ -26,6 +27,21 @@ class Fate(enum.IntEnum):
     DISTANT = 10  # Beyond the reach of the job's images, and the owner has no job.
     REMOTE = 11  # The owner's shard is too far away to be compared.
     OUTSIDE_CONE = 12  # On one of the job's images, but the owner lies outside `[sky] cone`.
+
+
+class CauseKind(enum.Enum):
+    """An operator can waive each kind for a release."""
+
+    LOST = enum.auto()
+    UNCONFIRMED = enum.auto()  # Rows that may be lost.
+    BORDER = enum.auto()
+
+
+class Cause(NamedTuple):
+    """A reason to refuse the release."""
+
+    kind: CauseKind
+    text: str
 
 
 JOB_DTYPE = np.dtype(  # For every job. `position_digest` and `dropped_count` are 0 if unknown.

@@ -20,6 +20,7 @@ from skyledger.protocol.files import FileRef
 from skyledger.release.accounting.matching import JobRows
 from skyledger.store.client import StoreClient
 
+MAX_CONCURRENT_LEAVES = 16
 MAX_WHOLE_LEAF_BYTES = 1 << 20  # Of a larger leaf, only the footer and the index column are read.
 
 

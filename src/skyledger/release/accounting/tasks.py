@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import chain, starmap
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from skyledger.protocol.release import (
 )
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.release.accepted import list_accepted_blocks
-from skyledger.release.accounting.model import MAX_POINTING_ERROR_DEG
+from skyledger.release.accounting.model import MAX_POINTING_ERROR_DEG, Cause, CauseKind
 from skyledger.release.accounting.totals import SealedTotals, TableResult, has_excluded_reader
 from skyledger.release.accounting.verdict import TableVerdict
 from skyledger.release.fanout import StoreTask, run_store_tasks, split_blocks
@@ -33,14 +34,20 @@ MIN_TASK_SHARDS = 16
 MAX_TASK_SHARDS = 128
 MIN_NEARBY_SHARDS = 64  # A task may read this many shards, and all that its jobs' images can reach.
 
-_NEXT_STEP = (
-    "next step: correct that, or set policy.allow_distant_rows = true to publish without those rows; "
-    "then submit a successor with `skyledger submit --supersede`"
-)
+_WAIVER_HINTS = {
+    CauseKind.LOST: "publish without those rows, with --allow-lost-rows or policy.allow_distant_rows",
+    CauseKind.UNCONFIRMED: "accept each patch's own rows with --allow-unconfirmed-rows",
+    CauseKind.BORDER: "publish those objects twice or never, with --allow-border-conflicts",
+}
 
 
-async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Plan) -> dict[str, RowAccount]:
-    """Return the account of each table with positions of its own. Raises `ReleaseRefusedError`."""
+class RowReport(NamedTuple):
+    accounts: dict[str, RowAccount]  # Of each table with positions of its own.
+    allowed_problems: list[str]  # The reasons to refuse the release that the operator has waived.
+
+
+async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Plan) -> RowReport:
+    """Raises `ReleaseRefusedError`."""
     records, stage_tables = request.records, defaultdict(list)
     pipeline = records.spec.pipeline
     for name, stage in pipeline.list_table_stages().items():
@@ -74,19 +81,36 @@ async def account_for_rows(stores: StoreClient, request: BuildRequest, plan: Pla
             verdict = TableVerdict(table, [reply[index] for reply in replies], plan)
             unlocated_count = totals.row_counts[stage.name, table + UNLOCATED_SUFFIX]
             account = replace(verdict.build_account(), unlocated_count=unlocated_count)
-            is_relevant = verdict.has_positions or unlocated_count
-            causes = list(verdict.list_causes())
-            if not records.spec.policy.allow_rows_outside_survey:
-                causes += verdict.list_unproven_causes()
+            if stage.gathers:
+                account = totals.add_ungathered_rows(stage, table, account)
+            is_relevant = verdict.has_positions or unlocated_count or account.dropped_count
+            causes = verdict.list_causes(
+                allows_rows_outside_survey=records.spec.policy.allow_rows_outside_survey
+            )
             return TableResult(table, account if is_relevant else None, causes)
 
         return await asyncio.to_thread(lambda: list(starmap(judge_table, enumerate(tables))))
 
     results = list(chain(*await gather_results(starmap(account_for_stage, stage_tables.items()))))
     causes = [cause for result in results for cause in result.causes]
-    if causes and not records.spec.policy.allow_distant_rows:
-        raise ReleaseRefusedError([*causes, _NEXT_STEP], is_permanent=True)
-    return {result.table: result.account for result in results if result.account}
+    _check_causes(causes, request)
+    accounts = {result.table: result.account for result in results if result.account}
+    return RowReport(accounts, [cause.text for cause in causes])
+
+
+def _check_causes(causes: list[Cause], request: BuildRequest) -> None:
+    waivers, reasons = request.waivers, []
+    allows_lost_rows = waivers.allows_lost_rows or request.records.spec.policy.allow_distant_rows
+    for kind, is_allowed in (
+        (CauseKind.LOST, allows_lost_rows),
+        (CauseKind.UNCONFIRMED, allows_lost_rows or waivers.allows_unconfirmed_rows),
+        (CauseKind.BORDER, waivers.allows_border_conflicts),
+    ):
+        if not is_allowed and (texts := [cause.text for cause in causes if cause.kind is kind]):
+            correction = "correct that and submit a successor with `skyledger submit --supersede`"
+            reasons += [*texts, f"next step: {correction}, or {_WAIVER_HINTS[kind]}"]
+    if reasons:
+        raise ReleaseRefusedError(reasons, is_permanent=True)
 
 
 def _build_tasks(

@@ -1,6 +1,6 @@
-"""Accounts for a detector stage's table by the row counts of the seals (R24).
+"""Accounts for a gathered table by the row counts of the seals (R24).
 
-Its jobs have checked that a patch reads each row, so the two stages' totals must agree.
+A patch reads each row that a detector or patch-band job returns, so the two stages' totals must agree.
 """
 
 import asyncio
@@ -8,12 +8,14 @@ from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from skyledger.formats.columns import convert_to_numpy, get_null_mask
 from skyledger.formats.manifest import Manifest
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.row_accounts import RowAccount
 from skyledger.release.accepted import BATCH_BYTES, list_accepted_blocks, read_manifests
+from skyledger.release.accounting.model import Cause, CauseKind
 from skyledger.specs.pipeline import UNLOCATED_SUFFIX
 from skyledger.specs.stages import Stage
 from skyledger.store.client import StoreClient
@@ -23,7 +25,7 @@ from skyledger.store.concurrency import split_batches
 class TableResult(NamedTuple):
     table: str
     account: RowAccount | None  # None if all of its rows follow the catalog's.
-    causes: list[str]  # Reasons to refuse the release.
+    causes: list[Cause]
 
 
 class SealedTotals:
@@ -58,7 +60,18 @@ class SealedTotals:
             f"{returned_count:,} with a position; remedy: if those jobs were reused from a campaign with a "
             "wider sky.input_margin_arcsec, restore that margin"
         )
-        return TableResult(table, account, [cause] * (dropped_count < 0 or account.lost_count > 0))
+        is_refused = dropped_count < 0 or account.lost_count > 0
+        return TableResult(table, account, [Cause(CauseKind.LOST, cause)] * is_refused)
+
+    def add_ungathered_rows(self, stage: Stage, table: str, account: RowAccount) -> RowAccount:
+        """`stage` gathers the bands of `table`. Only an excluded job of it omits their rows."""
+        gathered_count = account.row_count + account.unlocated_count + account.dropped_count
+        excluded_count = self.row_counts[stage.gathers, table] - gathered_count
+        return replace(
+            account,
+            dropped_count=account.dropped_count + excluded_count,
+            excluded_count=account.excluded_count + excluded_count,
+        )
 
 
 async def has_excluded_reader(stores: StoreClient, records: CampaignRecords, stage: Stage) -> bool:

@@ -1,11 +1,11 @@
 """Decides which of a table's unpublished rows are lost (journal/row-accounting.md).
 
-A dropped row must be published by another patch, unless its owner is excluded, or one of these holds:
+A dropped row must be published by another patch, unless its owner is excluded, or the owner has no job and
+the table's positions do not come from the images, as in a list of targets. Equal positions from different
+inputs prove the latter. Otherwise the operator must state it.
 
-- The table is *measured*: its jobs disagree even where they read the same images. An owner that read the
-  image under a row then decides whether the row exists.
-- The table's positions do not come from the images, as in a list of targets, and the owner has no job.
-  Equal positions from different inputs prove that. Otherwise the operator must state it.
+Any other unpublished row refuses the release. It is only *unconfirmed*, which has a waiver of its own, if the
+owner read the image under it and the table is *measured*: its jobs disagree even on the same images.
 """
 
 import math
@@ -14,19 +14,23 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER
-from skyledger.formats.rows_header import POSITION_CAUSES, PositionFault
+from skyledger.formats.position_samples import MATCH_RADIUS_ARCSEC
+from skyledger.formats.rows_header import MAX_SAMPLED_ROWS, POSITION_CAUSES, PositionFault
 from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_radius_deg, compute_centers
 from skyledger.plan.plan import Plan
 from skyledger.plan.sphere import ARCSECOND
 from skyledger.protocol.release import RowComparison
 from skyledger.protocol.row_accounts import RowAccount
+from skyledger.release.accounting.chance_pairs import exceeds_chance
 from skyledger.release.accounting.counting import count_lost_rows
 from skyledger.release.accounting.model import (
     DROPPED_DTYPE,
     JOB_DTYPE,
     MAX_POINTING_ERROR_DEG,
     MAX_STRAY_ROWS,
+    Cause,
+    CauseKind,
     Fate,
 )
 
@@ -66,6 +70,9 @@ class TableVerdict:
         self._is_misplaced = ~is_anchored & (is_suspect | (jobs["position_fault"] > 0))
         self._is_unverifiable = ~is_anchored & ~jobs["has_sample"]
         is_from_images = self._find_image_bound_jobs()
+        # If all jobs return one list, the patch that contains a row has returned it too.
+        digests = all_jobs["position_digest"]
+        self._is_common_list = is_list & (len(sort_unique(digests[digests != 0])) == 1)
         is_list &= ~is_from_images
 
         is_lost = np.zeros(counts.shape, np.bool_)
@@ -85,6 +92,14 @@ class TableVerdict:
         totals = (self._counts - self._lost_counts).sum(axis=0)
         dropped_count = int(self._jobs["dropped_count"].sum())
         border_cells = [cell for part in self._parts for cell in part.border_cells]
+        duplicate_count = sum(part.duplicate_count for part in self._parts)
+        pairs = [part.undecided_pairs for part in self._parts]
+        if exceeds_chance(
+            np.sum([item.counts for item in pairs], axis=0),
+            np.sum([item.expected_counts for item in pairs], axis=0),
+        ):
+            duplicate_count += sum(item.row_count for item in pairs)
+            border_cells.append(min(item.closest for item in pairs if item.closest)[1])
         return RowAccount(
             row_count=int(self._all_jobs["row_count"].sum()),
             dropped_count=dropped_count,
@@ -94,14 +109,59 @@ class TableVerdict:
             unconfirmed_count=int(totals[_UNCONFIRMED].sum()),
             lost_count=int(self._lost_counts.sum() - self._lost_counts[:, Fate.REMOTE].sum()),
             unchecked_count=dropped_count - int(self._counts.sum() - self._counts[:, Fate.REMOTE].sum()),
-            duplicate_count=sum(part.duplicate_count for part in self._parts),
+            duplicate_count=duplicate_count,
             omitted_count=sum(part.omitted_count for part in self._parts),
             border_example=_get_position(min(border_cells)) if border_cells else None,
             unchecked_patch_count=sum(part.unchecked_patch_count for part in self._parts),
         )
 
-    def list_causes(self) -> Iterator[str]:
-        """Yield each reason to refuse the release, with its remedy."""
+    def list_causes(self, *, allows_rows_outside_survey: bool) -> list[Cause]:
+        """Return each reason to refuse the release, with its remedy."""
+        account = self.build_account()
+        texts = {
+            CauseKind.LOST: [
+                *self._list_losses(),
+                *(() if allows_rows_outside_survey else self._list_unproven_causes()),
+            ],
+            CauseKind.UNCONFIRMED: list(self._list_unconfirmed_causes(account)),
+            CauseKind.BORDER: list(self._list_border_causes(account)),
+        }
+        return [Cause(kind, text) for kind in texts for text in texts[kind]]
+
+    def _list_unconfirmed_causes(self, account: RowAccount) -> Iterator[str]:
+        counts = self._counts - self._lost_counts
+        # `omitted_count` has a cause of its own, but counts an object only if both of its rows are unmatched.
+        fates = [Fate.DECLINED, Fate.DOUBTFUL]
+        unconfirmed_counts = counts[:, fates if account.omitted_count else _UNCONFIRMED].sum(axis=1)
+        if (is_selected := unconfirmed_counts > 0).any():
+            yield (
+                f"{self._subject} lacks {unconfirmed_counts.sum():,} row(s) that "
+                f"{self._format_jobs(is_selected)} returned{self._format_example(is_selected, fates, counts)}"
+                "; the patches that contain them did not return them, so they are marginal detections, or "
+                "come from a mispointed image that those patches do not read; remedy: return no rows from "
+                "the edge of a stack, or raise sky.input_margin_arcsec "
+                f"(now {self._plan.camera.margin / ARCSECOND:.0f}) above the pointing error"
+            )
+        unrecorded_counts = self._jobs["dropped_count"] - self._counts.sum(axis=1)
+        if (is_selected := (unrecorded_counts > 0) & ~self._is_common_list & ~self._is_misplaced).any():
+            yield (
+                f"{self._subject} may lack any of {unrecorded_counts[is_selected].sum():,} row(s) that "
+                f"{self._format_jobs(is_selected)} dropped without recording their positions; a job records "
+                f"{MAX_SAMPLED_ROWS:,}, and one of an earlier build fewer or none; remedy: run those jobs "
+                "again, and return only the rows near the patch"
+            )
+
+    def _list_border_causes(self, account: RowAccount) -> Iterator[str]:
+        if account.border_example:
+            ra, dec = account.border_example
+            yield (
+                f"{self._subject} has {account.duplicate_count:,} row(s) on patch borders twice and lacks "
+                f"{account.omitted_count:,}, such as the one at ra = {ra}, dec = {dec}; two patches measured "
+                f"positions within {MATCH_RADIUS_ARCSEC:g} arcsecond on opposite sides; remedy: measure "
+                "positions on one pixel grid that all patches share"
+            )
+
+    def _list_losses(self) -> Iterator[str]:
         if self._is_misplaced.any():
             example = self._format_example(self._is_misplaced, list(Fate)[Fate.DECLINED :], self._lost_counts)
             yield (
@@ -132,7 +192,7 @@ class TableVerdict:
                 f"the reach of the job's images; {self._guess_cause(is_selected)}"
             )
 
-    def list_unproven_causes(self) -> Iterator[str]:
+    def _list_unproven_causes(self) -> Iterator[str]:
         """Yield a reason if rows outside the survey may come from a mispointed image, or be placeholders."""
         counts = self._counts - self._lost_counts
         if not (is_selected := counts[:, [*_OUTSIDE_SURVEY, Fate.REMOTE]].any(axis=1)).any():

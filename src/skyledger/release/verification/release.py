@@ -178,6 +178,9 @@ class ReleaseAuditor:
                 expected["unlocated_count"] = unlocated.row_count if unlocated else 0
             if stage.gathers and pipeline.get_stage(stage.gathers).dimension is Dimension.DETECTOR:
                 expected["dropped_count"] = row_counts[stage.gathers, name] - tables[name].row_count
+            elif stage.gathers and self._summary.version >= 6:
+                returned_count = row_counts[stage.gathers, name] - expected["unlocated_count"]
+                expected["dropped_count"] = returned_count - tables[name].row_count
             problems += [
                 f"{layout.ROW_ACCOUNTS_PATH}: {key} of {name} is {getattr(account, key)}; expected {count}"
                 for key, count in expected.items()
