@@ -24,6 +24,11 @@ Revoking an acceptance would break R7 and R9 for every reader of the block. Roll
 A successor already runs the jobs whose results are gone: on real processes, with 13 lost blocks, it published and verified 30 s after its submission.
 A refusal alone would leave the survivors of a disaster with nothing, so `--allow-lost-results` overrides it.
 
+## Found by a tester (a model) of this fix
+
+One absent archive ended the whole comparison, because one handler covered all of them. Each is now read by itself, and the command names those that it could not read.
+A site that does not vote, backed up after the voters, knew entries that no replica had, and stayed diverged. Its registry's log is now replayed too.
+
 **Tests.** `tests/cli/test_backup_consistency.py`, and three in `tests/cli/test_backup.py`.
 
 **Cost.** A restore with `--roll-back-ledger` replays nine ledgers and lists every store's archive. A restore reads the files that site storage already has.

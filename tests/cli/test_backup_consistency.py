@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from skyledger.config.cluster import ClusterConfig
 from skyledger.node.registry import initialize_registry
 from skyledger.node.rejoin import ALL_SITES_MARKER
 from skyledger.raft.quorum import Membership, Status
@@ -58,8 +59,24 @@ def test_site_whose_backup_is_elsewhere_is_awaited_unless_it_is_stated_as_lost(r
 def test_accepted_block_that_no_backup_has_is_refused(restore_node, tmp_path):
     for path in tmp_path.glob("data/*-store-*/files/dr1+0+*+manifest+*"):
         path.unlink()
-    assert "accepted blocks that no backup there has (1 of dr1)" in restore_node()
+    for pattern in ("none", "westhaven-registry-2*"):
+        assert "accepted blocks that no backup there has (1 of dr1)" in restore_node(omitted_pattern=pattern)
     assert restore_node("--allow-lost-results") is False
+
+
+def test_node_without_a_replica_that_is_ahead_of_all_voters_is_refused(restore_node, tmp_path, monkeypatch):
+    is_member = ClusterConfig.is_ledger_member
+    monkeypatch.setattr(
+        ClusterConfig,
+        "is_ledger_member",
+        lambda self, name: is_member(self, name) and "northmoor" not in name,
+    )
+    assert restore_node() is False
+    for name in ("backup", "restored"):
+        shutil.rmtree(name)
+    for site in ("lyra", "westhaven"):
+        replace_with_initial_ledgers(tmp_path, site)
+    assert "northmoor-registry-2 know ledger entries that no voter's backup has" in restore_node()
 
 
 def test_site_with_a_blank_ledger_ends_the_wait_but_gives_no_quorum():

@@ -92,7 +92,13 @@ def test_root_digest_is_compared(intact_release):
 def test_changed_byte_fails(release_copy, pattern):
     path = find_largest_file(release_copy, pattern)
     contents = bytearray(path.read_bytes())
-    contents[random.Random(pattern).randrange(len(contents))] ^= 1
+    # With new checksums, another writer id is an equal file of another pyarrow.
+    writer_id = parquet.get_writer_id().encode()
+    id_indexes = range(start, start + len(writer_id)) if (start := contents.find(writer_id)) >= 0 else ()
+    generator = random.Random(pattern)
+    while (index := generator.randrange(len(contents))) in id_indexes:
+        pass
+    contents[index] ^= 1
     path.write_bytes(contents)
     assert_tampering_detected(release_copy)
 

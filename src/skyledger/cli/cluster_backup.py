@@ -131,6 +131,8 @@ def _print_restore_report(report: RestoreReport, options: RestoreOptions) -> Non
         print(
             f"Restore the site's other machines, then run `skyledger cluster up`. It rejoins once {count} up"
         )
+        if names := ", ".join(report.uncompared_nodes):
+            print(f"The directory has no readable backup of {names}, so check `status` for lost results")
         if report.needs_all_sites:
             print(
                 "Any voting site may have the newest backup, so two restored ones wait for the third. "

@@ -61,6 +61,7 @@ class RestoreReport(msgspec.Struct, frozen=True):
     nodes: list[RestoredNode]
     storages: list[RestoredStorage]
     needs_all_sites: bool = False  # The ledger's first election waits for every voting site.
+    uncompared_nodes: list[str] = []  # A rollback could not read their backups.
 
 
 def restore_backup(
@@ -82,7 +83,7 @@ def restore_backup(
         rolls_back_ledger = options.rolls_back_ledger or options.has_new_identity
         if not rolls_back_ledger:
             _check_remaining_quorum(cluster, nodes)
-        needs_all_sites = rolls_back_ledger and _compare_sites(cluster, backup_directory, options)
+        needs_all_sites, unread_nodes = _compare_sites(cluster, backup_directory, options)
         for node in nodes:
             (data_directory / node.name).mkdir(parents=True, exist_ok=True)
         stack.enter_context(lock_stopped_nodes(nodes, data_directory))
@@ -144,7 +145,9 @@ def restore_backup(
         RestoredNode(node.name, each.directory, node in pending, each.list_replaced_directories())
         for node, each in installations.items()
     ]
-    return RestoreReport(cluster_id, reports, storages, needs_all_sites and len(cluster.ledger_members) > 1)
+    return RestoreReport(
+        cluster_id, reports, storages, needs_all_sites and len(cluster.ledger_members) > 1, unread_nodes
+    )
 
 
 def mark_as_restored(disk: Disk, incarnation: int, *, rolls_back_ledger: bool) -> None:
@@ -197,11 +200,21 @@ def _check_remaining_quorum(cluster: ClusterConfig, nodes: Sequence[Node]) -> No
         )
 
 
-def _compare_sites(cluster: ClusterConfig, backup_directory: Path, options: RestoreOptions) -> bool:
-    """Return whether the ledger's first election needs every voting site, so that the newest log wins."""
+def _compare_sites(
+    cluster: ClusterConfig, backup_directory: Path, options: RestoreOptions
+) -> tuple[bool, list[str]]:
+    """Return whether the ledger's first election needs every voting site, and the nodes not compared."""
     if options.has_new_identity:
-        return not (options.omits_third_site or options.rolls_back_ledger)
+        return not (options.omits_third_site or options.rolls_back_ledger), []
+    if not options.rolls_back_ledger:
+        return False, []
     comparison = compare_backups(cluster, backup_directory)
+    if comparison.diverging_nodes and not options.allows_lost_results:
+        raise InputError(
+            f"the backups of {', '.join(comparison.diverging_nodes)} know ledger entries that no voter's "
+            "backup has, so those nodes could not rejoin. Use an earlier backup of them, or pass "
+            "--allow-lost-results, and rebuild a site that does not vote or omit a grown registry's node"
+        )
     if comparison.lost_block_counts and not options.allows_lost_results:
         counts = " and ".join(f"{count:,} of {name}" for name, count in comparison.lost_block_counts.items())
         raise InputError(
@@ -210,7 +223,7 @@ def _compare_sites(cluster: ClusterConfig, backup_directory: Path, options: Rest
             "or paused campaigns, or pass --allow-lost-results: unless a site that is not restored has those "
             "blocks, an open campaign then needs a successor with reuse_from, and a release stays incomplete"
         )
-    return comparison.needs_all_sites and not options.omits_third_site
+    return comparison.needs_all_sites and not options.omits_third_site, comparison.unread_nodes
 
 
 def _check_existing_data(installation: Installation, cluster_id: str, options: RestoreOptions) -> None:
