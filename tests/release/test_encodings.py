@@ -27,7 +27,8 @@ def list_encodings(path):
 
 def test_data_pages_have_the_first_version(intact_release):
     """A page's header starts with its type, as a Thrift integer."""
-    for path in filter(lambda path: pq.read_metadata(path).num_rows, intact_release.rglob("*.parquet")):
+    paths = [*intact_release.rglob("Npix=*.parquet"), *intact_release.glob("provenance/*/*.parquet")]
+    for path in filter(lambda path: pq.read_metadata(path).num_rows, paths):
         offset = pq.read_metadata(path).row_group(0).column(0).data_page_offset
         assert path.read_bytes()[offset : offset + 2] == b"\x15\x00", path
 

@@ -159,8 +159,12 @@ def merge_summaries(
 
 
 def _encode_rows(table: Table, rows: pa.Table, statistics_columns: list[str] | None = None) -> bytes:
-    is_plain = table.settings.has_plain_encoding
-    return parquet.encode_table(rows, statistics_columns=statistics_columns, is_plain=is_plain)
+    return parquet.encode_table(
+        rows,
+        statistics_columns=statistics_columns,
+        is_plain=table.settings.has_plain_encoding,
+        pins_page_version=table.settings.has_flat_schemas,
+    )
 
 
 def _format_cell_path(directory: str, cell: Cell) -> str:

@@ -57,4 +57,6 @@ class FlatTable:
         leaves = (decode_table(memoryview(archive)[start:stop]) for start, stop in offsets)
         tables = [widen_table(leaf, self.schema) for leaf in leaves]
         rows = pa.concat_tables(tables, promote_options="permissive")
-        return parquet.encode_table(rows, stores_schema=self.stores_schema)
+        return parquet.encode_table(
+            rows, stores_schema=self.stores_schema, pins_page_version=self.stores_schema
+        )

@@ -49,7 +49,8 @@ class CollectionSettings(StoredMap, frozen=True):
     table_stages: dict[str, str] = {}  # The stage that publishes each of `tables` and `flat_tables`.
     stage_outputs: dict[str, dict[str, str]] = {}  # Like `output_suffixes`, by stage.
     archived_stages: tuple[str, ...] = ()  # They have one file for each block and output, not for each job.
-    # True from release format 6: the files of `flat_tables` store the Arrow schema, which has the units.
+    # True from release format 6: the files of `flat_tables` store the Arrow schema, which has the units,
+    # and derived files have `DATA_PAGE_VERSION`. Earlier releases keep their bytes.
     has_flat_schemas: bool = False
 
     def list_stage_tables(self, stage: Stage) -> list[str]:

@@ -34,6 +34,7 @@ def encode_table(
     statistics_columns: list[str] | None = None,
     is_plain: bool = True,
     stores_schema: bool = False,
+    pins_page_version: bool = False,
 ) -> bytes:
     """By default, every column has statistics. See `CollectionSettings.has_plain_encoding`."""
     sink = pa.BufferOutputStream()
@@ -44,8 +45,8 @@ def encode_table(
         column_encoding=None if is_plain else _choose_earlier_encodings(table.schema),
         compression="zstd",
         write_statistics=statistics_columns or True,
-        data_page_version=DATA_PAGE_VERSION,
         store_schema=stores_schema,
+        **({"data_page_version": DATA_PAGE_VERSION} if pins_page_version else {}),
     ) as writer:
         for part in _combine_chunks(table):
             writer.write_table(part, row_group_size=_GROUP_ROWS)
