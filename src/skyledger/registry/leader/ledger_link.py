@@ -36,7 +36,9 @@ CONFIRM_INTERVAL_S = 0.25
 MAX_COPY_AGE_S = 2.0  # With an older confirmation, the site freezes its view and proposes nothing.
 COPY_AGE_MARGIN_S = 1.0
 READ_SAMPLE_COUNT = 4
-MAX_RECENT_READS = 64
+MAX_UNCOPIED_READS = 600
+COMMIT_SAMPLE_COUNT = 4
+MAX_COPY_DELAY_S = 15.0
 MAX_READ_S = 4.0  # A read takes two round trips between sites.
 COPY_TIMEOUT_S = 2.0
 PROPOSAL_TIMEOUT_S = 15.0
@@ -50,15 +52,19 @@ class LedgerLink:
         self._replica = replica
         nodes = context.cluster.list_ledger_nodes(context.site)
         self._client = LeaderClient(context.network, nodes, fallback=context.node if replica else None)
-        self._confirmed_at = float("-inf")
+        self._read_at = (
+            self._confirmed_at
+        ) = -math.inf  # The latest read's start, and the latest copied one's.
         self._read_durations_s: deque[float] = deque([0.0], maxlen=READ_SAMPLE_COUNT)
-        self._recent_reads: deque[tuple[int, float]] = deque(maxlen=MAX_RECENT_READS)  # Sequence and start.
+        self._commit_durations_s: deque[float] = deque([0.0], maxlen=COMMIT_SAMPLE_COUNT)
+        self._uncopied_reads: deque[tuple[int, float]] = deque(maxlen=MAX_UNCOPIED_READS)  # Sequence, start.
         self._copied = asyncio.Event()
         self.changed: EventSource[()] = EventSource()  # The site's copy has changed, or has become fresh.
         context.problem_sources.append(self._find_problems)
 
     def start(self) -> None:
         delta_applied = self._context.watch_entries(LedgerDelta)
+        delta_applied.add_callback(self._record_copied_reads)
         delta_applied.add_callback(self._copied.set)
         delta_applied.add_callback(self.changed.emit)
         if self._replica:
@@ -71,8 +77,9 @@ class LedgerLink:
 
     @property
     def is_fresh(self) -> bool:
-        """Whether the site's copy has every decision that was committed a moment ago."""
-        return self.age_s <= self._max_age_s
+        """Whether the site has just read the ledger, and its own commits explain the lag of its copy."""
+        max_age_s = self._max_age_s
+        return get_time() - self._read_at <= max_age_s and self.age_s <= max_age_s + self._copy_delay_s
 
     @property
     def age_s(self) -> float:
@@ -87,6 +94,11 @@ class LedgerLink:
     def _max_age_s(self) -> float:
         """A confirmation is two reads old when the next one arrives, so distant sites need a higher limit."""
         return max(MAX_COPY_AGE_S, 2 * min(self._read_durations_s) + COPY_AGE_MARGIN_S)
+
+    @property
+    def _copy_delay_s(self) -> float:
+        """A decision waits for the delta in progress, and then for its own. The third commit is a margin."""
+        return min(3 * max(self._commit_durations_s), MAX_COPY_DELAY_S)
 
     async def propose_command(self, command: Command) -> Decision:
         """Return the decision, normally once the site's copy has it. After an error it is unknown (R8)."""
@@ -114,24 +126,28 @@ class LedgerLink:
 
     async def confirm_copy(self) -> bool:
         """Return whether the site's copy has caught up with a linearizable read of the ledger."""
+        return await self._wait_for_copy(await self._read_ledger())
+
+    async def _read_ledger(self) -> int:
         started_at = get_time()
         timeout_s = self._max_age_s if self.is_fresh else MAX_READ_S
         sequence = await self._call_ledger(CONFIRM_POSITION, self._position, timeout_s)
-        duration_s = get_time() - started_at
-        self._recent_reads.append((sequence, started_at))
-        is_confirmed = await self._wait_for_copy(sequence)
         was_fresh = self.is_fresh
-        self._read_durations_s.append(duration_s)
-        # An earlier read counts too, or a site with slow disks would seem to have no quorum, and be fenced.
-        copied_sequence = self._context.machine.ledger.sequence
-        times = (time_s for read_sequence, time_s in self._recent_reads if read_sequence <= copied_sequence)
-        self._confirmed_at = max(self._confirmed_at, started_at if is_confirmed else -math.inf, *times)
+        self._read_at = max(self._read_at, started_at)
+        self._read_durations_s.append(get_time() - started_at)
+        self._uncopied_reads.append((sequence, started_at))
+        self._record_copied_reads()
         if self.is_fresh and not was_fresh:
             self.changed.emit()
-        return is_confirmed
+        return sequence
+
+    def _record_copied_reads(self) -> None:
+        reads = self._uncopied_reads
+        while reads and reads[0][0] <= self._context.machine.ledger.sequence:
+            self._confirmed_at = max(self._confirmed_at, reads.popleft()[1])
 
     async def _renew_confirmation(self) -> float:
-        await attempt_step(self.confirm_copy)
+        await attempt_step(self._read_ledger)
         return CONFIRM_INTERVAL_S
 
     async def _copy_decisions(self, replica: LedgerMachine) -> None:
@@ -163,7 +179,9 @@ class LedgerLink:
         with self._context.network.busy_marker:
             entries = list(split_delta(replace(delta, history_token=secrets.randbits(63)), version))
         for entry in entries:
+            started_at = get_time()
             await self._context.commit_entry(entry, version)
+            self._commit_durations_s.append(get_time() - started_at)
 
     async def _call_ledger(
         self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, lane: int = CONTROL_LANE
@@ -177,7 +195,7 @@ class LedgerLink:
             remedy = "keep every data directory, and see 'Restore several sites' in the runbook"
             self._context.gate.divergence = Problem(ProblemKind.DIVERGED_LOG, str(error), remedy)
             self._confirmed_at = -math.inf
-            self._recent_reads.clear()
+            self._uncopied_reads.clear()
             raise RpcError(ErrorCode.UNAVAILABLE, str(error)) from error
         self._context.gate.divergence = None
         return reply
@@ -200,7 +218,7 @@ class LedgerLink:
                 )
 
     async def _wait_for_copy(self, sequence: int, timeout_s: float = COPY_TIMEOUT_S) -> bool:
-        deadline = get_time() + timeout_s
+        deadline = get_time() + timeout_s + self._copy_delay_s
         while self._context.machine.ledger.sequence < sequence:
             if get_time() >= deadline:
                 return False
