@@ -125,3 +125,15 @@ def test_drain_waits_while_another_site_works_without_its_vote():
         assert not (await cluster.operators[NORTHMOOR].get_status()).stale
 
     run_cluster(run_script, build_settings())
+
+
+def test_shared_fault_moves_no_leadership_to_an_added_node_or_the_ledgers_leader():
+    async def run_script(cluster):
+        (hosts,) = await start_grown_sites(cluster, [LYRA])
+        await move_leadership(cluster, hosts[1], "ledger_group")
+        await move_leadership(cluster, hosts[0])
+        cluster.fabric.nodes_without_new_connections.update(cluster.config.list_registry_nodes([LYRA]))
+        await asyncio.sleep(25)
+        assert cluster.find_leader(LYRA) is hosts[0]
+
+    run_cluster(run_script, build_settings(worker_count=0))

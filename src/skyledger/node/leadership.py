@@ -7,7 +7,7 @@ order. Leadership only moves down that order, so a fault that all nodes share ca
 import asyncio
 import itertools
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Role
 from skyledger.net.rpc import ErrorCode, Identity, Network, RpcError
+from skyledger.node.discovery import is_ledger_quorum
 from skyledger.node.routes import CONCLUSIVE_PROBE_S, PROBE_TIMEOUT_S, measure_routes, probe_connection
 from skyledger.protocol.leadership import (
     MEASURE_CONNECTIVITY,
@@ -125,7 +126,7 @@ class LeadershipMonitor:
             self._find_fault(),
             [target for target, is_reachable in routes.items() if is_reachable],
             [target for target, is_reachable in routes.items() if is_reachable is False],
-            self._get_ledger_leader(),
+            self._get_ledger_leader(routes),
             {target: probe.duration_s for target, probe in probes.items()},
             loop_delay_s,
             [each for each in connection_targets if routes[each] is False],
@@ -157,11 +158,14 @@ class LeadershipMonitor:
                 if targets and index % period == 0
             ]
 
-    def _get_ledger_leader(self) -> str | None:
-        """Without a replica, a node needs only its routes to the voting sites, which count separately."""
-        if self._ledger_group is None:
-            return self._node
-        return None if self._is_replica_lagging else self._ledger_group.leader
+    def _get_ledger_leader(self, routes: Mapping[str, bool | None]) -> str | None:
+        """The ledger's leader and a node without a replica name themselves, if they reach a quorum."""
+        if self._is_replica_lagging:
+            return None
+        if self._ledger_group and self._ledger_group.leader != self._node:
+            return self._ledger_group.leader
+        nodes = [node for node, is_reachable in routes.items() if is_reachable is not False]
+        return self._node if is_ledger_quorum(self._cluster, nodes) else None
 
     def _find_fault(self) -> str | None:
         return self._get_disk_failure() or (None if self.group.is_voter else "it is not a voter")
