@@ -9,11 +9,12 @@ from skyledger.config.campaign import Policy
 from skyledger.config.cluster import Role
 from skyledger.protocol.control import DrainSite
 from skyledger.protocol.problems import ProblemKind
+from skyledger.protocol.records import MoveReason
 from skyledger.registry.leader.store_isolation import StoreIsolation
-from tests.simulation.cluster import SimulatedCluster
+from tests.simulation.cluster import SimulatedCluster, run_cluster
 from tests.simulation.network import Cut
-from tests.simulation.scripting import simulate_cluster
-from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN
+from tests.simulation.scripting import list_move_reasons, simulate_cluster
+from tests.simulation.settings import LYRA, NORTHMOOR, ONLY_LYRA, WESTHAVEN, Settings
 
 
 async def list_link_problems(cluster: SimulatedCluster) -> list[str]:
@@ -41,6 +42,20 @@ def test_store_without_links_stops_no_campaign(sites: tuple[str, ...], store: st
         assert not await list_link_problems(cluster)
 
     run_script()
+
+
+@pytest.mark.slow
+def test_site_whose_stores_cannot_reach_each_other_gives_up_its_blocks() -> None:
+    async def run_script(cluster: SimulatedCluster) -> None:
+        await cluster.submit_campaign()
+        cluster.fabric.cut_node_link("lyra-store-0", "lyra-store-1")
+        cluster.monitor.allowed_moves.add(MoveReason.STALL)
+        await cluster.wait_for_acceptance()
+        assert MoveReason.STALL in list_move_reasons(cluster)
+
+    run_cluster(
+        run_script, Settings(store_count=2, policy=Policy(fence_after_s=10.0), liveness_timeout_s=90.0)
+    )
 
 
 @pytest.mark.slow

@@ -1,6 +1,7 @@
 """`release publish --wait` and `release verify` during faults."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from skyledger.ledger.view import STALE_AFTER_S
 from skyledger.net.rpc import RpcError
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.release import VERIFY_SHARD
+from skyledger.release.accepted import list_accepted_blocks
 from skyledger.release.publish import publish_release
 from skyledger.release.verify_cluster import verify_stored_release
 from skyledger.release.waiting import publish_when_complete
@@ -32,6 +34,24 @@ async def test_waiting_publication_outlasts_the_isolation_of_its_site(cluster: S
     assert not refusal.value.is_permanent and not publication.done()
     cluster.heal_site(NORTHMOOR)
     assert await publication == (cluster.campaign.spec.name, cluster.campaign.release)
+
+
+@pytest.mark.slow
+@simulate_cluster(pipeline={"job_seconds": 0.1}, exposure_count=8)
+async def test_verification_reports_a_block_without_holders(cluster: SimulatedCluster) -> None:
+    def remove_holders(records):
+        return [block._replace(holders=()) for block in list_accepted_blocks(records)]
+
+    await cluster.submit_campaign()
+    await cluster.finish_campaign()
+    pack = cluster.monitor.files.list_packs(cluster.campaign.get_manifest(0), [FileKind.PUBLISHED])[0]
+    for host in cluster.list_hosts(role=Role.STORE):
+        if path := host.disk.paths.get(pack):
+            host.disk.flip_bytes(path, pack.size)
+    with mock.patch("skyledger.release.verify_cluster.list_accepted_blocks", remove_holders):
+        async with asyncio.timeout(10):
+            report, _ = await verify_stored_release(cluster.operators[LYRA])
+    assert report.problems
 
 
 @pytest.mark.slow

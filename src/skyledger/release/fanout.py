@@ -92,7 +92,8 @@ def _build_queue(stores: StoreClient, tasks: list[StoreTask[RequestT]], stale_si
         stale_sites=stale_sites,
     )
     for task in tasks:
-        manifest, sites = task.block.seal.manifest, task.block.holders
+        # A rebuild can leave a block without holders. Any store can then report its files as lost.
+        manifest, sites = task.block.seal.manifest, task.block.holders or stores.cluster.sites
         holders = {site: stores.list_nearest_stores(manifest, site, PREFERRED_STORE_COUNT) for site in sites}
         queue.add_task(task.cost, holders)
     return queue

@@ -9,6 +9,8 @@ from skyledger.system.disk_monitor import DiskMonitor
 
 
 class StoreDiskMonitor(DiskMonitor):
+    awaits_fast_probe = True  # A store whose fsyncs outlast every upload must not count as writable.
+
     def __init__(self, disk: Disk) -> None:
         super().__init__(disk, MONITOR_PROBE_PATH)
         self.load_failure: str | None = None  # Of the latest attempt to load the directory.

@@ -63,6 +63,8 @@ class _TrackedFile:
 class CallMonitor(abc.ABC):
     """Times the blocking calls to one device. One that is full, or busy but progressing, has not failed."""
 
+    awaits_fast_probe = False  # After a hang, `failure` lasts until a probe takes at most STALL_TIMEOUT_S.
+
     def __init__(self, device: str) -> None:
         self.failure: str | None = None  # The cause, for as long as the disk is unusable.
         self.is_hung = False
@@ -70,6 +72,7 @@ class CallMonitor(abc.ABC):
         self.listeners: list[Callable[[], None]] = []  # Called after each change of `failure`.
         self._device = device
         self._probe_error: str | None = None
+        self._last_hang: str | None = None  # While it awaits that probe.
         self._running_methods: dict[int, str] = {}  # By call id.
         self._timed_calls: dict[int, _Call] = {}  # The calls that were running at the last check.
         self._call_ids = itertools.count()
@@ -84,10 +87,14 @@ class CallMonitor(abc.ABC):
                 call_id = next(self._call_ids)
                 self._running_methods[call_id] = "sync"
                 probe = asyncio.get_running_loop().run_in_executor(executor, self._run_probe)
+                probe_s = 0.0
                 while not (await asyncio.wait([probe], timeout=CHECK_INTERVAL_S))[0]:
+                    probe_s += CHECK_INTERVAL_S
                     self._check_calls(CHECK_INTERVAL_S)
                 del self._running_methods[call_id]
                 self._probe_error = probe.result()
+                if probe_s <= STALL_TIMEOUT_S:
+                    self._last_hang = None
                 self._check_calls(0.0)
                 await asyncio.sleep(CHECK_INTERVAL_S)
                 self._check_calls(CHECK_INTERVAL_S)
@@ -127,6 +134,9 @@ class CallMonitor(abc.ABC):
                 failure = (
                     f"{self._device} hangs: a {call.method} call has waited for over {STALL_TIMEOUT_S:g} s"
                 )
+        if self.is_hung and self.awaits_fast_probe and self._probe_error is None:
+            self._last_hang = failure
+        failure = failure or self._last_hang
         if failure != self.failure:
             logger.warning("%s", failure or f"{self._device} works again")
             self.failure = failure

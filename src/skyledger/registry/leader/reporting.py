@@ -175,7 +175,9 @@ class Reporter:
             is_paused=self._context.machine.is_paused,
             has_silent_workers=self._dispatcher.has_silent_workers,
             pack_copies=self._context.cluster.get_pack_copies(self._context.site),
-            can_hand_off=self._monitor.can_store_packs() and not self._store_routes.is_isolated,
+            can_hand_off=self._monitor.can_store_packs()
+            and self._monitor.are_stores_connected()
+            and not self._store_routes.is_isolated,
             has_down_store=bool(self._monitor.list_down_stores()),
         )
         return describe_workers(

@@ -257,6 +257,13 @@ class StoreMonitor:
     def can_store_packs(self) -> bool:
         return self.count_writable_stores() >= self._context.cluster.get_pack_copies(self._context.site)
 
+    def are_stores_connected(self) -> bool:
+        """Return False once no writable store has reached enough others to copy a file for a while."""
+        cut_off_stores = self._isolation.list_failing_stores(self._context.site)
+        if not cut_off_stores or self._context.machine.storage.url:
+            return True
+        return bool(self._heartbeats.keys() - self._find_unwritable_stores() - set(cut_off_stores))
+
     def knows_free_space(self) -> bool:
         """Return whether every store reports, and each that is not writable is full."""
         return (
