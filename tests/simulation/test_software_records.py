@@ -291,14 +291,16 @@ async def test_own_file_must_be_equal_at_all_sites(cluster):
 
 
 @simulate_cluster(**SETTINGS)
-async def test_variable_only_warns_and_prevents_reuse(cluster):
+async def test_variable_refuses_the_release_and_prevents_reuse(cluster):
     with add_facts(lambda worker: {("variable", "env.PILOT"): worker}):
         all_jobs = await run_campaign(cluster, "a", plan := build_plan(cluster))
     problems = await list_problems(cluster, ProblemKind.ENVIRONMENTS)
-    assert problems and all("env.PILOT" in item.cause and not item.is_blocking for item in problems)
-    await cluster.publish_release()
+    assert problems and all("env.PILOT" in item.cause and item.is_blocking for item in problems)
+    with pytest.raises(ReleaseRefusedError, match=r"env\.PILOT differs"):
+        await publish_release(cluster.operators[LYRA])
     exempted = update_stages(plan, 1, unchecked_inputs=("env.PILOT",))
     assert await run_campaign(cluster, "b", exempted, reuse_from="a") == set()
+    await cluster.publish_release()
     assert await run_campaign(cluster, "c", plan, reuse_from="b") == all_jobs
 
 

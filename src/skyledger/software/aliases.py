@@ -14,7 +14,8 @@ from typing import Generic, TypeVar
 
 from skyledger.software.context import Context
 from skyledger.software.exclusions import NameFilter
-from skyledger.software.records import Facts, Record
+from skyledger.software.pilots import INPUT_DIRECTORIES, SCRATCH_VARIABLES, PilotPaths
+from skyledger.software.records import ABSENT, Facts, Record
 
 Source = TypeVar("Source")
 
@@ -49,6 +50,33 @@ def build_alias_facts(facts: Facts, context: Context) -> Facts:
         for aspect, values in (("alias", entries), ("selected", selectors))
         for name, items in values.items()
     }
+
+
+def build_staged_facts(facts: Facts, context: Context) -> Facts:
+    """Repeat each data file of a pilot's own directory under a name that all pilots share."""
+    pilot_paths, staged_facts = PilotPaths(context.variables, INPUT_DIRECTORIES), {}
+    # The batch system's own files, such as a job's ClassAd or credentials, differ between pilots.
+    system_paths = {
+        value
+        for name, value in context.variables.items()
+        if ("variable", f"env.{name}") not in context.declared_facts
+    }
+    for (aspect, name), digest in facts.items():
+        if (
+            aspect != "content"
+            or digest == ABSENT
+            or ("role", name) in facts
+            or not name.startswith(("/", "{home}"))
+        ):
+            continue
+        directory, _, base_name = (path := context.expand_label(name)).rpartition("/")
+        if path in system_paths or directory == context.variables.get("_CONDOR_CREDS"):
+            continue
+        for variable, text in pilot_paths.generalize_text(directory).items():
+            staged_name = f"{text}/{base_name}"
+            if not any(map(context.find_unchecked_pattern, (f"env.{variable}", staged_name))):
+                staged_facts["staged", staged_name] = digest
+    return staged_facts
 
 
 def is_found(aspect: str, value: str) -> bool:
@@ -145,7 +173,14 @@ class AliasComparison(Generic[Source]):
                 reader.digests.add(digest)
                 hashes = (entry.partition(":")[2] for entry in record.facts.get(("alias", name), "").split())
                 reader.variables.update(variables[item] for item in hashes if item in variables)
-        names = frozenset(variables.values())
+        for aspect, name in record.facts:
+            if aspect == "staged" and (staged_reader := readers.get(name.rpartition("/")[2])):
+                staged_reader.variables.update(
+                    f"env.{item}" for item in SCRATCH_VARIABLES if name.startswith(f"/{{env.{item}}}/")
+                )
+        names = frozenset(
+            [*variables.values(), *(name for aspect, name in record.facts if aspect == "pilot")]
+        )
         for base_name, reader in readers.items():
             for other_names, other in self._readers[base_name].items():
                 is_selected = reader.variables - other_names or other.variables - names

@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from skyledger.software.aliases import build_alias_facts
+from skyledger.software.aliases import build_alias_facts, build_staged_facts
 from skyledger.software.concealment import ValueConcealer
 from skyledger.software.context import Context
 from skyledger.software.databases import is_empty_log
@@ -93,6 +93,7 @@ class AttemptChecker:
                     ("polled", name): "" for name in self._polled_names if facts.get(("size", name)) == "0"
                 }
                 facts |= build_alias_facts(facts, self._context) | self._build_location_facts(facts)
+                facts |= build_staged_facts(facts, self._context)
                 merged = _MergedFacts(build_record(self._concealer.conceal_values(facts)), changed_names)
             self._merged_facts[key] = merged
             if len(self._merged_facts) > MAX_CACHED_RECORD_COUNT:

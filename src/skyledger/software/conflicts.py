@@ -29,6 +29,7 @@ from skyledger.software.records import (
     is_own_name,
     normalize_own_name,
 )
+from skyledger.software.variables import VariableComparison
 
 Source = TypeVar("Source")
 
@@ -43,7 +44,7 @@ class Conflict(Generic[Source]):
     name: str  # A path, `environment`, `env.NAME`, or a role such as `program swarp`.
     first_source: Source
     second_source: Source
-    is_warning: bool = False  # A variable does not refuse a release.
+    is_warning: bool = False  # Such a variable does not refuse a release.
 
 
 class ConflictDetector(Generic[Source]):
@@ -63,7 +64,7 @@ class ConflictDetector(Generic[Source]):
         self._role_contents: dict[str, dict[tuple[frozenset[str], bool], Source]] = defaultdict(dict)
         self._aliases = AliasComparison[Source](self._filter)
         self._lookups = LookupComparison[Source](self._filter)
-        self._first_variables: tuple[set[str], Source] | None = None
+        self._variables = VariableComparison[Source]()
         self._marker_names: set[str] = set()
         self._data_names: set[str] = set()
 
@@ -71,7 +72,11 @@ class ConflictDetector(Generic[Source]):
     def conflicts(self) -> list[Conflict[Source]]:
         """A later record can show that a path is a marker, or that it is not."""
         marker_names = self._marker_names - self._data_names
-        return [conflict for name, conflict in self._conflicts.items() if name not in marker_names]
+        return [conflict for name, conflict in self._conflicts.items() if name not in marker_names] + [
+            Conflict(format_name(name), first_source, second_source, is_warning)
+            for (name, first_source, second_source), is_warning in self._variables.list_differences()
+            if not self._filter.find_pattern(name)
+        ]
 
     def add_record(self, record: Record, source: Source) -> None:
         """`source` identifies the record in conflicts, for example by its worker."""
@@ -81,15 +86,15 @@ class ConflictDetector(Generic[Source]):
         if not self._own_files_only:
             self._marker_names.update(list_polled_names(record.facts))
             self._data_names.update(list_data_names(record.facts))
+            self._variables.add_record(record, source)
         for name, first_source in self._compare_record(record, source):
             if name not in self._conflicts and not self._filter.find_pattern(name):
-                is_warning = name.startswith("env.")
-                self._conflicts[name] = Conflict(format_name(name), first_source, source, is_warning)
+                self._conflicts[name] = Conflict(format_name(name), first_source, source)
 
     def _compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
         for key, value in (select_shared_facts(record) if self._own_files_only else record.facts).items():
             aspect, name = key
-            if is_path_aspect(aspect) or aspect in ("variable", PROBE_ASPECT) or key == ENVIRONMENT_KEY:
+            if is_path_aspect(aspect) or aspect in ("staged", PROBE_ASPECT) or key == ENVIRONMENT_KEY:
                 if (first := self._values.get(key)) is None:
                     self._values[key] = value, source
                     yield from self._compare_with_listing(record, aspect, name, source)
@@ -99,7 +104,6 @@ class ConflictDetector(Generic[Source]):
             yield from self._compare_roles(record, source)
             yield from self._aliases.compare_record(record, source)
             yield from self._lookups.compare_record(record, source)
-            yield from self._compare_variable_names(record, source)
 
     def _compare_with_listing(
         self, record: Record, aspect: str, name: str, source: Source
@@ -141,12 +145,6 @@ class ConflictDetector(Generic[Source]):
                     ):
                         yield role, other_source
                 earlier[key] = source
-
-    def _compare_variable_names(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
-        if names := {name for aspect, name in record.facts if aspect == "variable"}:
-            self._first_variables = self._first_variables or (names, source)
-            first_names, first_source = self._first_variables
-            yield from ((name, first_source) for name in sorted(names ^ first_names))
 
 
 def select_shared_facts(record: Record) -> Facts:

@@ -10,6 +10,7 @@ from functools import cached_property
 from pathlib import Path
 
 from skyledger.software.exclusions import NameFilter, is_system_variable
+from skyledger.software.pilots import SCRATCH_VARIABLES, SETTING_DIRECTORIES, PilotPaths
 from skyledger.software.records import (
     ENVIRONMENT_KEY,
     PACKAGE_LABEL,
@@ -70,20 +71,31 @@ class Context:
         """The facts that need no observation: the version, the variables and the declared environment."""
         facts = {} if self.environment is None else {ENVIRONMENT_KEY: self.environment}
         facts[VERSION_KEY] = RECORD_VERSION
+        facts |= {("pilot", f"env.{name}"): "" for name in SCRATCH_VARIABLES if name in self.variables}
+        pilot_paths = PilotPaths(self.variables, SETTING_DIRECTORIES)
         for variable, value in self.variables.items():
             name = f"env.{variable}"
             is_fact = variable in self.declared_variables or not is_system_variable(variable, self.variables)
             if is_fact and not self.find_unchecked_pattern(name):
                 text = f"{variable}={':'.join(map(self.label_path, value.split(':')))}"
-                facts["variable", name] = hmac.digest(self.key, os.fsencode(text), "sha256")[:16].hex()
+                facts["variable", name] = self._hash_text(text)
+                # With its name, a value such as that of PILOT_ID shows that it is the job id.
+                texts = pilot_paths.generalize_text(value) | pilot_paths.generalize_text(
+                    f"{variable}={value}"
+                )
+                if hashes := sorted(self._hash_text(f"{variable}={item}") for item in texts.values()):
+                    facts["pilot", name] = " ".join(hashes)
         return facts
+
+    def _hash_text(self, text: str) -> str:
+        return hmac.digest(self.key, os.fsencode(text), "sha256")[:16].hex()
 
     def is_pilot_path(self, path: str) -> bool:
         """Whether `path` contains a value that differs between pilots, so that a later one will lack it."""
         return any(value in path for value in self._pilot_values)
 
     def hash_pipeline_path(self) -> str:
-        return hmac.digest(self.key, os.fsencode(self.roots.get(PIPELINE_LABEL, "")), "sha256")[:16].hex()
+        return self._hash_text(self.roots.get(PIPELINE_LABEL, ""))
 
     @cached_property
     def _pilot_values(self) -> list[str]:

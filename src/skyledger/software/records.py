@@ -12,6 +12,7 @@
 | `role` | A path | `program NAME`, `library NAME` or `module NAME` |
 | `alias` | A path that contains a variable's value | See `aliases` |
 | `selected` | A directory of software under a variable's path | Keyed hashes of those variables |
+| `staged` | A path in a pilot's directory, with `{env.NAME}` for that | The file's `content`. See `pilots` |
 | `probe` | A path with `{env.NAME}` for a variable's value | `present` or `absent`. See `concealment` |
 | `polled` | An empty file that a discarded attempt has waited for | Empty |
 | `bypassed` | An absent path, instead of which the attempt found an empty file | Empty |
@@ -19,6 +20,7 @@
 | `location` | `pipeline_path`, if one of the own files contains that path | A keyed hash |
 | `version` | `record` | `RECORD_VERSION`. Version 1 lacks it |
 | `variable` | `env.NAME` | A keyed hash |
+| `pilot` | `env.NAME`, with a pilot's directory or job id | Keyed hashes without those, if it is a fact |
 | `unchecked` | An entry of `unchecked_inputs` that omitted a fact | Empty |
 | `environment` | `environment` | The operator's declaration |
 | `opaque`, `unobserved` | What could not be observed | The cause |

@@ -1,5 +1,6 @@
 """Decides whether a recorded attempt would observe the same facts on this worker."""
 
+import os
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
@@ -21,6 +22,7 @@ _DESCRIPTIVE_ASPECTS = (
     "role",
     "alias",
     "selected",
+    "pilot",
     "polled",
     "bypassed",
     "version",
@@ -71,6 +73,9 @@ def _compare_facts(record: Record, context: Context, hasher: FileHasher) -> Iter
         elif (aspect, name) == LOCATION_KEY:
             if value != context.hash_pipeline_path():
                 yield name, "has moved, and one of the pipeline's files contains its earlier path"
+        elif aspect == "staged":  # The earlier pilot's copy may still exist, and is a fact too.
+            if os.path.lexists(context.expand_label(name)):
+                paths.append((name, "content", value))
         elif is_path_aspect(aspect):
             other_name = aspect.partition(IDENTITY_PREFIX)[2]
             if not (other_name and _is_excluded(other_name, context)):
