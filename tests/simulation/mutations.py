@@ -234,7 +234,7 @@ MUTATIONS = {
     "no_r13": {
         "skyledger.net.validation.PeerValidator.find_mismatch": lambda *_: None,
         # R12.9 would otherwise stop the foreign node before the monitor sees its messages take effect.
-        "skyledger.raft.state.NodeState.contradicts_fingerprint": lambda *_: False,
+        "skyledger.raft.state.NodeState.contradicts_message": lambda *_: False,
     },
     "no_r14": {"skyledger.protocol.codec.check_cluster_version": lambda *_: None},
     "no_r15_backpressure": {"skyledger.worker.outbox.Outbox.find_backlog": lambda _: None},
