@@ -207,8 +207,12 @@ threading.Thread(target=count_requests, daemon=True).start()"""
 
 
 @pytest.mark.slow
-def test_jobs_in_new_processes_get_distinct_numbers_and_lose_no_buffered_line(install_function, tmp_path):
-    header = "import numpy\nGENERATOR, FILE = numpy.random.default_rng(), open(DIRECTORY / 'draws', 'a')"
+def test_jobs_in_new_processes_get_distinct_numbers_and_lose_no_buffered_line(
+    install_function, tmp_path_factory
+):
+    # A new file in the pipeline's directory could discard the other slot's attempt, which then draws again.
+    path = tmp_path_factory.mktemp("output") / "draws"
+    header = f"import numpy\nGENERATOR, FILE = numpy.random.default_rng(), open('{path}', 'a')"
     body = "print(GENERATOR.random(), numpy.random.random(), file=FILE)"
     assert_jobs_succeed(install_function(body, header=header), 6)
-    assert len(set((tmp_path / "draws").read_text().split())) == 12
+    assert len(set(path.read_text().split())) == 12
