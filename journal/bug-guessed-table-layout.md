@@ -16,3 +16,10 @@ It also kept every line of bare delimiters as a row of nulls, which added rows t
 **Cost.** Some files that were read correctly by chance are refused, such as a comment with as many fields as a header above text. Nothing can detect a missing header above rows of only text.
 
 **Test.** `tests/tables/test_output_header.py`, in which 1,500 random tables are read whole or refused.
+
+## Found by a tester (a model) of this fix
+
+A row of nulls in a tab-separated table was skipped as an empty line, because the test stripped tabs.
+
+One column whose values all have `|`, `;` or a space is refused, although the earlier reader took it. Those bytes are also a title above a table of text, which must not become one column.
+The refusal stays, and now names both readings and the remedies. `flags`, `SAT|CR`, `1|2` still reads as a title and two columns.

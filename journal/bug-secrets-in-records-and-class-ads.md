@@ -18,6 +18,9 @@ Found by independent testers (models) of the tracer, of clients and of recorded 
 **Open campaigns.** `verify` compares records without the key, so a plain and a keyed digest of one file conflict. Applying the new rule at once would have refused every open campaign of a site with umask 027.
 `submit` therefore marks its record, and a pipeline version without the mark keeps the earlier rule. The check for reuse has the key, and accepts either form.
 
+**A tester (a model) of this fix** still published a token that a job stripped, one with a slash whose parents `resolve()` visited, and `SLURM_JWT`.
+Each word of a value and each of its parents now counts, as `{env.NAME#INDEX}`, and so does a system's variable of 20 characters or more. A value that a job transforms otherwise, as by cutting it, is not recognized.
+
 **Tests.** `tests/software/test_concealment.py`, and `test_variables_reach_the_worker_and_not_the_queue` in `tests/deploy/test_htcondor_commands.py`. No HTCondor daemon was available, so the pilot's script ran under a stub and the finder's mock.
 
 **Cost.** Readers cannot compare the digests of software that is not world-readable with their own. Two workers of a site whose copies of a file differ in that bit conflict.

@@ -42,6 +42,17 @@ def test_value_that_a_job_tests_as_a_path_is_not_recorded(site, token, unchecked
     assert "orion42" not in format_facts(attempt) and site.list_stale_names(attempt) == []
 
 
+@pytest.mark.parametrize("variable", ["TOKEN", "SLURM_JWT"])
+def test_parts_of_a_value_are_not_recorded(site, variable):
+    site.variables |= {variable: "orion42-0123456789abcdef/ab/cd\n", "SLURM_JOB_ID": "7"}
+    attempt = site.run_job(
+        f"py:os.chdir(ROOT / 'lib'); value = os.environ['{variable}']\n"
+        "Path(value).resolve().exists(), Path(value.strip()).exists()"
+    )
+    assert attempt.exit_code == 0 and "orion42" not in format_facts(attempt)
+    assert site.list_stale_names(attempt) == []
+
+
 def test_concealed_absence_is_still_checked_and_compared(site):
     site.variables["TOKEN"] = "settings.txt"
     absent = site.run_job(PROBE)

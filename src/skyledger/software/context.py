@@ -24,7 +24,7 @@ from skyledger.software.records import (
 )
 
 _PILOT_VARIABLE = re.compile("TE?MP|SCRATCH|JOB_?ID")
-_VARIABLE_PLACEHOLDER = re.compile(r"\{env\.([^/{}]+)\}")  # See `concealment`.
+_VARIABLE_PLACEHOLDER = re.compile(r"\{env\.([^/{}#]+)(?:#(\d+))?\}")  # See `concealment`.
 
 
 @dataclass(frozen=True)
@@ -50,9 +50,11 @@ class Context:
                 if name.startswith(label) and name[len(label) : len(label) + 1] in ("", "/"):
                     name = root + name[len(label) :]
                     break
-        return _VARIABLE_PLACEHOLDER.sub(
-            lambda match: normalize_value(self.variables.get(match[1], match[0])), name
-        )
+        return _VARIABLE_PLACEHOLDER.sub(self._expand_placeholder, name)
+
+    def _expand_placeholder(self, match: re.Match[str]) -> str:
+        forms, index = list_value_forms(self.variables.get(match[1], "")), int(match[2] or 0)
+        return forms[index] if index < len(forms) else match[0]
 
     def encode_own_digest(self, digest: str) -> str:
         """Return the value that `submit` gave one of the pipeline's own files with these contents."""
@@ -150,6 +152,18 @@ def build_roots(
 def normalize_value(value: str) -> str:
     """Return a variable's value as it appears in a normalized path."""
     return "/".join(part for part in value.split("/") if part not in ("", "."))
+
+
+def list_value_forms(value: str) -> list[str]:
+    """Return how a variable's value can appear in a normalized path, starting with the whole value.
+
+    A job may strip or split it, and resolving a path visits each of its parents.
+    """
+    forms = []
+    for text in (value, value.strip(), *value.split()):
+        parts = normalize_value(text).split("/")
+        forms += ["/".join(parts[:count]) for count in range(len(parts), 0, -1)]
+    return list(dict.fromkeys(filter(None, forms)))
 
 
 def select_variables(variables: Mapping[str, str], declared_names: Collection[str] | None) -> dict[str, str]:

@@ -200,7 +200,7 @@ class _RowReader:
 
     def _is_null_row(self, line_number: int, fields: list[str]) -> bool:
         """pandas writes a row of NaN as bare delimiters, and a spreadsheet an empty line."""
-        if self._request.requires_known_names or not self._last_line.strip():
+        if self._request.requires_known_names or not self._last_line.strip(" \r\n"):
             return False
         if len(fields) != len(self._header.names) or max(map(len, fields)) > len("--"):  # A ruler.
             return False

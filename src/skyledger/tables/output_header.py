@@ -119,6 +119,13 @@ def _list_layouts(lines: Sequence[str]) -> dict[str, list[_Record]]:
                 _list_indexes_above_numbers(rows[0], rows[1:])
                 or _PLAIN_NUMBERS.fullmatch(" ".join(rows[0]) + " ")
             )
+        if is_likely and layouts[item] and item not in splitting:
+            first, second, *_ = layouts[item]
+            raise ValueError(
+                f"line {second.line_number} has {len(second.fields)} fields, so line {first.line_number} "
+                f"could be a title or the name of one column; start a title with '#', quote the values that "
+                f"have {item!r}, or {_DECLARATION}"
+            )
         if is_likely and layouts[item]:
             return {item: layouts[item]}
     return {",": layouts[","]}
