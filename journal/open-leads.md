@@ -1,0 +1,31 @@
+# Leads that have no test yet
+
+Independent testers (models) and the authors of the fixes found these by reading, or saw them once. Reproduce one before fixing it, and delete it here.
+
+## Possibly wrong results
+
+- An excluded exposure whose id and pointing both change loses its exclusion, if the table has no times or unique text.
+- If `jobs exclude --exposure` in a cone trial meets one done image, the full successor's dry run schedules the exposure's other images without a refusal (seen once).
+- Rows: an object that two jobs both omit cannot be seen if they return no outside row. A lost row within 1 arcsecond of another object counts as matched. `verify` does not repeat the comparison.
+- Tables: a footprint after row 1,000 of an unrecognised column; a missing header above rows of only text; a first row such as `min,` that is taken for units.
+- Signals: short writes on aarch64; shortened `readv` and `recvmsg`; an untraced function with its own handler.
+- Reads: a probe through a link inside a FUSE or overlay image; a reverted overwrite with equal size and mtime during a new hard link; an ELF file on tmpfs that changes through `mmap`;
+  the pipeline's absolute path in a parameter; a lock of mode 0600 without "lock" in its name; a directory that is swapped back and then gains an entry.
+- A successor that accepts earlier records publishes their plain digests of group-readable files again (seen once).
+- Two ledger histories that both ended under an earlier release, one of them compacted there, have only their terms compared.
+- A diverged site that does not vote may give receipts for 30 s after a peer's election.
+- `cluster restore` looks only for manifests when it counts lost blocks.
+
+## Stalls and wrong answers of commands
+
+- Kept intermediates that have lost every copy are not reported, and those that another site has lost still count as kept.
+- On site storage, a new leader drops kept outputs only once a probe write fails. A rebuilt site there may never prove the loss of over 100,000 intermediates.
+- A store whose slow fsyncs overlap counts as busy, not hung. `status` does not name slow registry disks.
+- `verify_files` retries for ever if a file cannot be quarantined.
+- Two logins with different `LANG` can refuse a release. HTCondor pilots lose exported shell functions. The table reader refuses `key,value` above `filter,g`.
+- If the cluster's directory is also the pipeline's, `submit` records its certificates and seeds, so a repeated `submit` is refused once they change (seen in the golden generator).
+
+## Tests that depend on the schedule
+
+`test_saturated_stores_keep_their_throughput_with_more_workers` (29 against 33) and `test_finish_estimate_is_accurate_or_absent_on_slow_links[15000]` failed at c8745d7e, and passed at a8fa9684 with no change aimed at them.
+They may be cases of the open bugs L4 and Q4. No cause was proved.
