@@ -14,6 +14,9 @@
 
 **Fix.** The worker also compares each directory and link on the way to the file. A restored one discards the attempt, which does not count as a failure.
 
-**Cost.** Two `lstat` calls for each component of a path. A `chmod` discards running attempts. A job that makes a hard link still misses a restored file, and an unobserved one misses an overwrite whose mtime is restored too.
+**A false alarm of that fix,** which another tester (a model) showed: I took any directory whose ctime exceeds its mtime for a renamed one, so `cp -a` into an archive discarded every running job.
+A directory now counts as renamed only if it keeps its mtime and its parent has changed too. One that is swapped back and then gets a new entry is missed.
+
+**Cost.** Two `lstat` calls for each component of a path. A `chmod` of the file discards running attempts. A job that makes a hard link still misses a restored file, and an unobserved one misses an overwrite whose mtime is restored too.
 
 **Tests.** `test_restored_external_input_discards_the_attempt` and `test_restored_path_is_found`.

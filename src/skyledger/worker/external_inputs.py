@@ -6,7 +6,7 @@ import io
 import os
 import stat
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -30,6 +30,9 @@ from skyledger.worker.results import Results
 
 MAX_CACHED_DIGESTS = 65_536
 NO_SIGNATURE = 0  # The file can change and keep its version, so it is always read again.
+
+
+InputStates = dict[str, tuple[bytes, tuple[int, ...]]]  # By path: its digest, and `change_times_ns`.
 
 
 class HashedFile(NamedTuple):
@@ -140,7 +143,7 @@ class CheckedCall(SlotCall):
         self,
         group: JobGroup,
         hasher: FileHasher,
-        create_call: Callable[[Iterable[HashedFile], ResultsCallback], SlotCall],
+        create_call: Callable[[InputStates, ResultsCallback], SlotCall],
         on_results: ResultsCallback,
     ) -> None:
         super().__init__(group, on_results)
@@ -157,8 +160,12 @@ class CheckedCall(SlotCall):
             self._emit_results(rows, failures)
             return self.list_pending_jobs()
         unchecked: asyncio.Queue[Results | None] = asyncio.Queue()  # At most one item for each job.
-        files = (file for job_files in self._files.values() for file in job_files.values())
-        call = asyncio.create_task(self._create_call(files, unchecked.put_nowait).run())
+        states = {
+            record.path: (record.sha256, self._snapshots[record.path].change_times_ns)
+            for files in self._files.values()
+            for record, _ in files.values()
+        }
+        call = asyncio.create_task(self._create_call(states, unchecked.put_nowait).run())
         call.add_done_callback(lambda _: unchecked.put_nowait(None))
         try:
             while results := await unchecked.get():

@@ -5,7 +5,6 @@ import os
 import stat
 from collections.abc import Iterable
 
-from skyledger.software.digests import TIMESTAMP_RESOLUTION_NS
 from skyledger.software.system_calls import MAX_LINK_COUNT
 
 MAX_REMEMBERED_PATH_COUNT = 1 << 18
@@ -19,7 +18,7 @@ class PathSnapshot:
         self._statuses: dict[str, os.stat_result] = {}
         directory, names, link_count = "/", path.split("/")[::-1], 0
         while names and link_count <= MAX_LINK_COUNT:
-            self._real_path = current_path = os.path.normpath(os.path.join(directory, names.pop()))
+            current_path = os.path.normpath(os.path.join(directory, names.pop()))
             self._statuses[current_path] = status = os.lstat(current_path)
             if stat.S_ISLNK(status.st_mode):
                 target, link_count = os.readlink(current_path), link_count + 1
@@ -27,6 +26,14 @@ class PathSnapshot:
                 directory = "/" if target.startswith("/") else directory
             else:
                 directory = current_path
+
+    @property
+    def change_times_ns(self) -> tuple[int, ...]:
+        """Return the ctime of the file and each link, and of each directory that may have been renamed."""
+        return tuple(
+            0 if stat.S_ISDIR(item.st_mode) and item.st_ctime_ns == item.st_mtime_ns else item.st_ctime_ns
+            for item in self._statuses.values()
+        )
 
     def find_restored_path(self, has_hard_link: bool | None) -> str | None:
         """Return a path that may have named something else meanwhile. No program can set a ctime.
@@ -38,27 +45,28 @@ class PathSnapshot:
                 current = os.lstat(path)
                 if current.st_ino == status.st_ino and (
                     current.st_ctime_ns == status.st_ctime_ns
-                    or self._is_explained(status, current, has_hard_link)
+                    or self._is_explained(path, current, has_hard_link)
                 ):
                     continue
             return path
         return None
 
-    def _is_explained(
-        self, status: os.stat_result, current: os.stat_result, has_hard_link: bool | None
-    ) -> bool:
-        if stat.S_ISDIR(status.st_mode):  # A new entry sets both times, and a rename only the ctime.
-            return current.st_ctime_ns - current.st_mtime_ns < TIMESTAMP_RESOLUTION_NS
+    def _is_explained(self, path: str, current: os.stat_result, has_hard_link: bool | None) -> bool:
+        status, directory = self._statuses[path], os.path.dirname(path)
+        if stat.S_ISDIR(status.st_mode):  # A rename keeps its mtime, and changes its parent. A copy does not.
+            return current.st_mtime_ns != status.st_mtime_ns or self._is_unchanged(directory)
         if stat.S_ISLNK(status.st_mode):
             return False
         if has_hard_link is None:  # At least nothing was renamed in its directory.
-            directory = os.path.dirname(self._real_path)
-            has_hard_link = os.lstat(directory).st_mtime_ns == self._statuses[directory].st_mtime_ns
+            has_hard_link = self._is_unchanged(directory)
         return has_hard_link or current.st_nlink != status.st_nlink
+
+    def _is_unchanged(self, directory: str) -> bool:
+        return os.lstat(directory).st_ctime_ns == self._statuses[directory].st_ctime_ns
 
 
 class InputHistory:
-    """The state of each external input when a job that shares module state, and may cache it, last got it."""
+    """The state of each external input when a job last got it, for modules that may have cached it."""
 
     def __init__(self) -> None:
         self._states: dict[int, int] = {}  # Hashes of the path, and of its state.

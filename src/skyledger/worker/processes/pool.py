@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import time
 import weakref
 from collections import defaultdict
 from contextlib import AbstractAsyncContextManager, nullcontext
@@ -27,7 +28,7 @@ class FunctionPool:
         self._idle_timers = defaultdict(dict)
         self._shared_processes: dict[ProcessKey, FunctionProcess] = {}
         self._successors = weakref.WeakKeyDictionary[FunctionProcess, list[FunctionProcess | None]]()
-        self._processes = weakref.WeakSet[FunctionProcess]()
+        self._start_times_ns = weakref.WeakKeyDictionary[FunctionProcess, int]()
         self._bisection_limit = asyncio.Semaphore(MAX_BISECTING_PROCESSES)
 
     def get_call_limit(self, group: JobGroup) -> AbstractAsyncContextManager[None]:
@@ -69,10 +70,10 @@ class FunctionPool:
     def stop_sharing(self, key: ProcessKey) -> None:
         self._unshared_stages.add((key.pipeline.spec.version, key.stage_name))
 
-    def retire_processes(self, stage_name: str) -> None:
-        """Give no further call to the stage's current processes."""
-        for process in self._processes:
-            if process.key.stage_name == stage_name:
+    def retire_processes(self, stage_name: str, changed_at_ns: int) -> None:
+        """Give no further call to the stage's processes that had started by the Unix time `changed_at_ns`."""
+        for process, started_at_ns in self._start_times_ns.items():
+            if started_at_ns <= changed_at_ns and process.key.stage_name == stage_name:
                 process.is_outdated = True
                 if process in self._idle_timers.get(process.key, ()):
                     process.close()
@@ -87,7 +88,8 @@ class FunctionPool:
             timer.cancel()
             if process.is_open:
                 return process
-        self._processes.add(process := FunctionProcess(self._context, key, self._release_process))
+        process = FunctionProcess(self._context, key, self._release_process)
+        self._start_times_ns[process] = time.time_ns()
         return process
 
     def get_successor(self, crashed: FunctionProcess) -> FunctionProcess:

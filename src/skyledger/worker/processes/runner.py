@@ -1,14 +1,16 @@
 """Starts the attempts of a worker's slots and of `jobs run` (R19)."""
 
 import asyncio
+import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
 from functools import partial
 
 from skyledger.worker.calls import JobGroup, ResultsCallback, SlotCall
-from skyledger.worker.external_inputs import CheckedCall, FileHasher, HashedFile
+from skyledger.worker.external_inputs import CheckedCall, FileHasher, InputStates
 from skyledger.worker.input_changes import InputHistory
+from skyledger.worker.observers import get_tracing_context
 from skyledger.worker.processes.calls import ChildCall
 from skyledger.worker.processes.child import ForkServer
 from skyledger.worker.processes.commands import CommandCall
@@ -76,15 +78,21 @@ class AttemptRunner:
         return self._create_stage_call(group, on_results)
 
     def _create_checked_call(
-        self, group: JobGroup, files: Iterable[HashedFile], on_results: ResultsCallback
+        self, group: JobGroup, states: InputStates, on_results: ResultsCallback
     ) -> SlotCall:
         """A result must not get a file's new digest from modules that have cached its earlier contents."""
-        config = group.stage.config
-        if config.shares_module_state or config.in_worker or group.is_cooperative:
-            states = ((record.path, (record.sha256, signature)) for record, signature in files)
-            if self._input_histories[group.batch.stage_name].add_states(states):
+        config, name = group.stage.config, group.batch.stage_name
+        # A tracer checks what the import has read, except for `unchecked_inputs`.
+        is_import_checked = get_tracing_context(group.pipeline, name) and not config.unchecked_inputs
+        shares_state = config.shares_module_state or config.in_worker or group.is_cooperative
+        if not config.command and (shares_state or not is_import_checked):
+            if self._input_histories[name].add_states(states.items()):
                 self._guard.refuse_stage(group, "may have cached an external input that has changed")
-                self._pool.retire_processes(group.batch.stage_name)
+                self._pool.retire_processes(name, time.time_ns())
+            elif not is_import_checked:  # An import may precede a path's first job.
+                self._pool.retire_processes(
+                    name, max((max(times) for _, times in states.values()), default=0)
+                )
         return self._create_stage_call(group, on_results)
 
     def _create_stage_call(self, group: JobGroup, on_results: ResultsCallback) -> SlotCall:
