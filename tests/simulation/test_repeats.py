@@ -115,7 +115,12 @@ def test_kept_packs_survive_the_replacement_of_each_disk_in_turn() -> None:
             assert {files.count_intact_copies(pack)[LYRA] for pack in packs} <= {2, 3}
 
     cluster = run_graph(APPROVED_FIT, 3, replace_disks, shares=ONLY_LYRA, policy=NO_INTERMEDIATES)
-    assert cluster.pipeline.count_starts("pixels") == 0
+    # Rebalancing may give an idle site a shard, whose second instance then runs there.
+    graph, records = cluster.plan.graph, cluster.campaign.records
+    moved_blocks = [block for block in graph.stage_blocks["pixels"] if records[block].owner != LYRA]
+    moved_job_count = sum(graph.job_counts[block] for block in moved_blocks)
+    assert set(list_move_reasons(cluster)) <= {MoveReason.REBALANCE}
+    assert cluster.pipeline.count_starts("pixels") == moved_job_count < count_first_jobs(cluster) / 2
 
 
 @pytest.mark.parametrize("seed", range(3))
