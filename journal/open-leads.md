@@ -19,6 +19,7 @@ Independent testers (models) and the authors of the fixes found these by reading
 ## Stalls and wrong answers of commands
 
 - Kept intermediates that have lost every copy are not reported, and those that another site has lost still count as kept.
+- `submit --dry-run` counts jobs as reused whose kept outputs a site's stores have lost.
 - On site storage, a new leader drops kept outputs only once a probe write fails. A rebuilt site there may never prove the loss of over 100,000 intermediates.
 - A store whose slow fsyncs overlap counts as busy, not hung. `status` does not name slow registry disks.
 - `verify_files` retries for ever if a file cannot be quarantined.
@@ -29,3 +30,12 @@ Independent testers (models) and the authors of the fixes found these by reading
 
 `test_saturated_stores_keep_their_throughput_with_more_workers` (29 against 33) and `test_finish_estimate_is_accurate_or_absent_on_slow_links[15000]` failed at c8745d7e, and passed at a8fa9684 with no change aimed at them.
 They may be cases of the open bugs L4 and Q4. No cause was proved.
+
+## Tests that became weaker
+
+A reviewer (a model) of the changed tests found two:
+
+- `list_conflicts` in `tests/software/attempts.py` omits `env.*`, which now refuses a release, so it can hide false refusals.
+- `test_job_may_write_only_a_database_that_it_has_created_or_that_is_unchecked` no longer asserts that the creator's result is not reused.
+
+`tests/golden/test_upgrade.py` publishes version 5 with `--allow-mixed-software`, because its records describe another machine.

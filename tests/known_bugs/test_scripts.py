@@ -32,7 +32,7 @@ FINDINGS = {  # The slowest come first.
     "L2": "limits/pipeline_updates_exceed_message_limit.py",
     "X6": "sites/other_operator_retires_drained_site.py",
     "L11": "clients/once_never_reports_failed_pilots.py",
-    "S8": "tracer/numba_cache_directory_refuses_release.py",
+    "S8": "backups/rehearsal_reuses_no_result.py",
     "L10": "sites/ledger_only_table_crashes_rebuild.py",
     "Q7": "public/campaign_error_omits_stage_name.py",
 }

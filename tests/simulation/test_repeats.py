@@ -113,13 +113,15 @@ def test_kept_packs_survive_the_replacement_of_each_disk_in_turn() -> None:
             store.start()
             await asyncio.sleep(8)
             assert {files.count_intact_copies(pack)[LYRA] for pack in packs} <= {2, 3}
+        second_blocks = cluster.plan.graph.stage_blocks["pixels"]
+        assert {cluster.campaign.records[block].owner for block in second_blocks} == {LYRA}
 
     cluster = run_graph(APPROVED_FIT, 3, replace_disks, shares=ONLY_LYRA, policy=NO_INTERMEDIATES)
     # Rebalancing may give an idle site a shard, whose second instance then runs there.
     graph, records = cluster.plan.graph, cluster.campaign.records
     moved_blocks = [block for block in graph.stage_blocks["pixels"] if records[block].owner != LYRA]
     moved_job_count = sum(graph.job_counts[block] for block in moved_blocks)
-    assert set(list_move_reasons(cluster)) <= {MoveReason.REBALANCE}
+    assert set(list_move_reasons(cluster)) <= {MoveReason.REBALANCE} and not count_drops(cluster)
     assert cluster.pipeline.count_starts("pixels") == moved_job_count < count_first_jobs(cluster) / 2
 
 

@@ -25,8 +25,9 @@ from tests.simulation.test_successors import (
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("keeps_intermediates", [False, True])
 def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, keeps_intermediates: bool
 ) -> None:
     read_ranges, failed_blocks = ColumnFetcher._read_ranges, set()
 
@@ -49,10 +50,16 @@ def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
             host.start()
         monkeypatch.setattr(ColumnFetcher, "_read_ranges", fail_first_read)
         plan = build_variant_plan(cluster, patch_code="b")
-        # With `keep_intermediates`, the jobs whose outputs are lost would run again.
-        policy = replace(cluster.settings.policy, keep_intermediates=False)
-        jobs = await run_campaign(cluster, "b", plan, reuse_from="a", policy=policy)
-        assert jobs == list_patch_inputs(plan).keys()
+        policy = replace(cluster.settings.policy, keep_intermediates=keeps_intermediates)
+        if keeps_intermediates:  # The jobs whose outputs are lost run again, which a dry run cannot know.
+            await submit_plan(cluster, "b", plan, reuse_from="a", policy=policy)
+            await cluster.wait_for_acceptance()
+            assert (await cluster.operators[LYRA].get_status("b")).accepted_job_count == sum(
+                plan.graph.job_counts
+            )
+        else:
+            jobs = await run_campaign(cluster, "b", plan, reuse_from="a", policy=policy)
+            assert jobs == list_patch_inputs(plan).keys()
 
     run_script()
 
