@@ -304,6 +304,44 @@ def test_first_use_of_astropy_configuration_gives_no_other_record(site):
     assert site.list_stale_names(attempt) == ["{home}/.astropy/config", "{home}/.astropy/config/astropy.cfg"]
 
 
+@pytest.mark.parametrize(
+    ("source", "is_stale"),
+    [("[ -d ~/.cache ] || mkdir -p ~/.cache/matplotlib", False), ("[ -d ~/.cache ] && cat ~/.cache/*", True)],
+)
+def test_new_cache_file_does_not_prevent_reuse_if_the_job_created_the_cache_directory(site, source, is_stale):
+    site.variables["HOME"] = str(site.root / "home")
+    (site.root / "home").mkdir()
+    attempt = site.run_job(source)
+    site.write_files({"home/.cache/selfcheck.json": "{}"})
+    assert site.list_stale_names(attempt) == ["{home}/.cache"] * is_stale
+
+
+@pytest.mark.parametrize(
+    ("source", "suffix", "is_discarded"),
+    [
+        ("py:import fit", ".log", False),
+        ("py:import importlib.metadata as m; list(m.distributions())", ".log", False),
+        ("py:import importlib.metadata as m; list(m.distributions())", ".dist-info", True),
+        ("py:os.listdir(ROOT / 'lib')", ".log", True),
+    ],
+)
+def test_entry_created_during_a_listing_discards_only_a_job_that_uses_it(
+    site, monkeypatch, source, suffix, is_discarded
+):
+    def list_and_create_entry(path, *arguments):
+        entries = list_entries(path, *arguments)
+        if os.path.samefile(path, directory):
+            (directory / f"{len(entries)}{suffix}").touch()
+            os.utime(directory, ns=(0, len(entries)))  # The clock's resolution could hide the change.
+        return entries
+
+    directory, list_entries = site.root / "lib", recorder.list_entries
+    site.write_files({"lib/fit.py": ""})
+    monkeypatch.setattr(recorder, "list_entries", list_and_create_entry)
+    attempt = site.run_job(source)
+    assert (attempt.exit_code, attempt.discard_reasons) == (0, [str(directory)] * is_discarded)
+
+
 def test_moved_pipeline_directory_is_reused(site):
     site.write_files({"pipeline/fit.py": "print(1)"})
     attempt = site.run_job("py:import fit")

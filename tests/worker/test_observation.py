@@ -253,6 +253,22 @@ def test_record_has_a_file_that_an_earlier_job_left_in_the_imports_directory(ins
     assert any(prefix in name for name in list_records(site)[1].list_files())
 
 
+def test_job_that_updates_a_file_in_the_imports_directory_is_accepted(install_function, request):
+    async def run_lease():
+        async with site.start_worker(1):
+            await run_job(site, 0)
+
+    prefix = f"scratch-{os.getpid()}-"
+    request.addfinalizer(lambda: list(map(shutil.rmtree, Path("/dev/shm").glob(f"{prefix}*"))))
+    header = (
+        f"import tempfile; PATH = pathlib.Path(tempfile.mkdtemp('', '{prefix}', '/dev/shm'), 'sources')\n"
+        "PATH.write_text('1')"
+    )
+    site = install_function("with open(PATH, 'r+') as file: file.write(file.read())", header=header)
+    uvloop.run(run_lease())
+    assert site.list_done_jobs() == [0] and list_records(site)[0].list_opaque_facts()
+
+
 def test_patch_jobs_with_different_inputs_have_one_record(install_function):
     body = "[item.get_path('image').read_bytes() for item in job.inputs]"
     run_jobs(site := install_function(body, header="import pandas", stage="patch"), 6, PATCH_BLOCK)

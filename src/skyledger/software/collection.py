@@ -14,7 +14,7 @@ from skyledger.software.evaluation import (
     evaluate_fact,
     hash_bytecode,
 )
-from skyledger.software.exclusions import CONFIGURATION_PREFIXES, CREATED_DIRECTORIES
+from skyledger.software.exclusions import CACHE_DIRECTORY, CONFIGURATION_PREFIXES, CREATED_DIRECTORIES
 from skyledger.software.observations import Observation
 from skyledger.software.paths import PathSelector
 from skyledger.software.records import (
@@ -203,7 +203,7 @@ class FactCollector:
 
     def build_observation(self, ends_job: bool, open_paths: frozenset[str] | None) -> Observation:
         written_paths = self._selector.take_written_paths(ends_job)
-        self._writable_paths.update(self._selector.appended_paths.keys() & self._names.keys())
+        self._writable_paths.update(filter(self._selector.is_written_by_import, self._names))
         for path in () if ends_job else self._write_only_paths:
             self._selector.appended_paths.add(path)
         for path in self._resized_paths.difference(self._writable_paths, written_paths):
@@ -283,6 +283,8 @@ class FactCollector:
             if not (name := self.get_name(path)):
                 continue
             self._facts.pop(("size", name), None)
+            if name == CACHE_DIRECTORY:  # The attempt has created it, so its lookups there are facts.
+                self._facts.pop(("empty", name), None)
             if not (exists := path not in self._lock_paths and os.path.lexists(path)):
                 removed_names.add(name)
             is_revisited = exists and path in self._created_paths and path in self._selector.revisited_paths

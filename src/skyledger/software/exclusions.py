@@ -50,6 +50,7 @@ CREATED_DIRECTORIES = frozenset(
         *(".astropy", ".astropy/cache", ".astropy/config", ".conda"),
     )
 )
+CACHE_DIRECTORY = "{home}/.cache"  # Unrelated programs, such as pip, add files to it.
 # Unlike caches, jobs do not fill these.
 CONFIGURATION_PREFIXES = ("{home}/.config/", "{home}/.astropy/config/")
 

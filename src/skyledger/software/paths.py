@@ -1,7 +1,7 @@
 """Decides which of the paths that an attempt uses are facts, and under which names."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from functools import cached_property
 
 from skyledger.software.context import Context
@@ -28,6 +28,7 @@ class PathSelector:
         self.revisited_paths: set[str] = set()  # Written paths that the attempt has named again.
         self.own_links: dict[str, str] = {}  # Own paths that lead out of the pipeline, by their targets.
         self.appended_paths = RecentSet[str](MAX_FACT_COUNT)  # Such as a log that an import has opened.
+        self._import_prefixes: tuple[str, ...] = ()  # Of the directories from the import's `mkdtemp`.
         self._context = context
         directories = _add_real_paths(private_directories)
         self._private_prefixes = tuple(path if path.endswith("-") else f"{path}/" for path in directories)
@@ -68,11 +69,17 @@ class PathSelector:
             self._input_ancestors.clear()
         return paths
 
-    def share_import_paths(self) -> None:
+    def share_import_paths(self, random_paths: Container[str]) -> None:
         """One job may read what another has put there, which the import's record does not explain."""
         for path in self._written_paths:
             self.appended_paths.add(path)
+        roots = filter(self.is_temporary, self._written_paths)  # `_written_paths` omits their files.
+        self._import_prefixes = tuple(f"{root}/" for root in roots if root in random_paths)
         self._written_paths.clear()
+
+    def is_written_by_import(self, path: str) -> bool:
+        """Whether the import has opened `path` to write, or has created its temporary directory."""
+        return path in self.appended_paths or path.startswith(self._import_prefixes)
 
     def is_shared(self, path: str) -> bool:
         return not self._find_private_root(path)

@@ -72,7 +72,7 @@ class Recorder:
         self._writes = WriteRule(context, self._selector, self._hasher.table, lambda: self._collector)
         self._sockets = SocketMonitor()
         self._polls = PollMonitor(is_shared)
-        self._listings: dict[int, dict[str, Listing]] = {}  # By thread, until their aspect is known.
+        self._listings: dict[int, dict[str, list[Listing]]] = {}  # By thread, until their aspect is known.
         self._last_statuses: dict[int, tuple[str, FileStatus]] = {}  # By thread, if its last call was `stat`.
         self._link_targets = RecentSet[tuple[str, str]](MAX_LINKED_FILE_COUNT)  # Each path and its real path.
         self._reader_pids: set[int] = set()
@@ -100,7 +100,7 @@ class Recorder:
             self._collector = FactCollector(self._context, self._selector, self._hasher)
             self._read_count = 0
             if self._is_first_observation:
-                self._selector.share_import_paths()
+                self._selector.share_import_paths(self._writes.temporary_paths)
             if self._is_first_observation or ends_job:
                 self._writes.end_job()
             self._is_first_observation = False
@@ -169,10 +169,9 @@ class Recorder:
             return
         if self._collector.get_name(path) and not path.endswith(_DELETED_SUFFIX):
             version = get_file_version(os.stat(descriptor_path))
-            if path not in (listings := self._listings.setdefault(tracee.pid, {})):
-                listings[path] = version, list_entries(descriptor_path, is_bytecode_directory(path))
-            elif listings[path][0] != version:
-                self._collector.note_modified_directory(path)
+            listings = self._listings.setdefault(tracee.pid, {}).setdefault(path, [])
+            if not listings or listings[-1][0] != version:  # Only the first and the latest are kept.
+                listings[1:] = [(version, list_entries(descriptor_path, is_bytecode_directory(path)))]
 
     def record_marker(self, tracee: Tracee, message: str) -> None:
         """See `import_hook/sitecustomize.py` for the messages."""
@@ -464,8 +463,12 @@ class Recorder:
         self._writes.record_new_file(real_path, new_path)
 
     def _add_listings(self, pid: int, aspect: str) -> None:
-        for path, (_, entries) in self._listings.pop(pid, {}).items():
-            self._collector.add_fact(aspect, path, encode_listing(aspect, entries))
+        """An aspect other than `names` ignores the concurrent creation of an entry that it omits."""
+        for path, listings in self._listings.pop(pid, {}).items():
+            for _, entries in listings:
+                self._collector.add_fact(aspect, path, encode_listing(aspect, entries))
+            if aspect == "names" and len(listings) > 1:
+                self._collector.note_modified_directory(path)
 
     def _add_endpoint(self, name: str, cause: str) -> None:
         if name.startswith("/"):

@@ -34,7 +34,7 @@ class WriteRule:
         self._get_collector = get_collector
         self._files = WrittenFiles(table)
         self._exclusive_paths = RecentSet[str](MAX_FACT_COUNT)  # Their creation could have failed.
-        self._temporary_paths = RecentSet[str](MAX_FACT_COUNT)  # With a random name, or under such a path.
+        self.temporary_paths = RecentSet[str](MAX_FACT_COUNT)  # With a random name, or under such a path.
 
     def end_job(self) -> None:
         self._files.release_paths()
@@ -46,14 +46,14 @@ class WriteRule:
         if not (self._selector.is_shared(path) and collector.get_name(path)):
             return
         directory, name = os.path.split(path)
-        if directory in self._temporary_paths:
-            self._temporary_paths.add(path)
+        if directory in self.temporary_paths:
+            self.temporary_paths.add(path)
             return
         if self._selector.is_shared(directory) and not self._context.is_pilot_path(directory):
             collector.add_fact("type", directory, "directory")
         if exclusive_mode is not None:
             is_random = _UNIQUE_NAME.search(name) or (not exclusive_mode & 0o077 and _RANDOM_NAME.match(name))
-            (self._temporary_paths if is_random else self._exclusive_paths).add(path)
+            (self.temporary_paths if is_random else self._exclusive_paths).add(path)
 
     def record_removal(self, path: str) -> None:
         if path in self._exclusive_paths:
