@@ -342,6 +342,15 @@ def test_entry_created_during_a_listing_discards_only_a_job_that_uses_it(
     assert (attempt.exit_code, attempt.discard_reasons) == (0, [str(directory)] * is_discarded)
 
 
+def test_module_that_is_the_target_of_a_roots_link_is_reused(site):
+    site.write_files({"lib/fit/__init__.py": "", "home": "->lib/fit"})
+    site.variables["HOME"] = str(site.root / "home")
+    attempt = site.run_job("py:import fit")
+    assert site.list_stale_names(attempt) == []
+    site.write_files({"lib/fit.py": ""})
+    assert site.list_stale_names(attempt) == [f"{site.root}/lib/fit"]
+
+
 def test_moved_pipeline_directory_is_reused(site):
     site.write_files({"pipeline/fit.py": "print(1)"})
     attempt = site.run_job("py:import fit")

@@ -76,6 +76,10 @@ class FactCollector:
             return
         if aspect != "content" and self._is_full() and not is_own_name(name):  # A summary keeps contents.
             return
+        if aspect == "module":
+            directory, module_name = os.path.split(path)
+            if os.path.basename(self._context.expand_label(name)) != module_name:  # A root links to `path`.
+                name = os.path.join(self._context.label_path(directory), module_name)
         if value is None:
             value = evaluate_fact(aspect, path, self._context, self._hasher)
         if aspect not in LISTING_SUFFIXES and (
