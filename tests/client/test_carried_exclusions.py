@@ -194,3 +194,24 @@ def test_exclusions_of_single_detectors_add_up_to_an_exposure(build_campaign):
     assert carry_jobs(trial, first, successor) == select_jobs(successor.plan, first, None)
     with pytest.raises(InputError, match=CHANGE):
         carry_jobs(trial, first, successor, other_filters=others)
+
+
+@pytest.mark.parametrize("keys", ["", "keep_exclusions = true"])
+@pytest.mark.parametrize("trial_rows", [["1,20", "2,25"], ["101,20", "102,25"]], ids=["old ids", "new ids"])
+def test_renumbered_exposure_outside_an_intermediate_cone_is_refused(build_campaign, trial_rows, keys):
+    earlier, job_filter, rows = (
+        build_campaign(["1,20", "2,25"]),
+        JobFilter([("1", None)]),
+        ["101,20", "102,25"],
+    )
+    trial = build_campaign(trial_rows, sky=", cone = { ra = 25, dec = -25, radius_deg = 0.05 }")
+    with pytest.raises(InputError, match=f"(?s){AMBIGUITY}.*exposure 1 of dr1"):
+        carry_jobs(earlier, job_filter, build_campaign(rows, keys=keys), trial)
+    successor = build_campaign(rows, keys='keep_exclusions = "unchanged"')
+    assert carry_jobs(earlier, job_filter, successor, trial) == {}
+
+
+def test_renumbered_exposure_of_an_intermediate_campaign_needs_no_second_decision(build_campaign):
+    earlier, renumbered = build_campaign(), build_campaign(["101,20", "102,21"])
+    for intermediate in (earlier, renumbered):
+        assert carry_jobs(earlier, JobFilter([("1", None)]), renumbered, intermediate) == {}

@@ -41,6 +41,36 @@ class DistantPredecessor(NamedTuple):
     later_plans: Sequence[PlanExpander]
 
 
+class _ExclusionHistory:
+    """Relates a distant predecessor's excluded jobs to the plans between it and the new campaign."""
+
+    def __init__(
+        self, earlier: PlanExpander, later_plans: Sequence[PlanExpander], excluded_jobs: dict[int, BitMap]
+    ) -> None:
+        self._matchers = [PlanMatcher(earlier, later) for later in later_plans]
+        self._resolvers = [RenameResolver(matcher, excluded_jobs) for matcher in self._matchers]
+
+    def list_undecided_names(self, resolver: RenameResolver, action: ExcludeJobs) -> list[str]:
+        """Return the ambiguous names of `resolver` for the jobs of `action` that all later plans omitted.
+
+        If a later plan had a job, or the same ambiguity, the operator of that campaign has decided.
+        """
+        omitted_jobs = {}
+        for job_set in action.jobs:
+            jobs = BitMap.deserialize(job_set.jobs)
+            for matcher in self._matchers:
+                jobs -= _find_paired_jobs(matcher, job_set.block, jobs)
+            if jobs:
+                omitted_jobs[job_set.block] = np.array(jobs.to_array(), np.int64)
+        decided_names = {
+            name
+            for later in self._resolvers
+            for name in later.find_replacements(omitted_jobs).ambiguous_names
+        }
+        names = resolver.find_replacements(omitted_jobs).ambiguous_names
+        return [name for name in names if name not in decided_names]
+
+
 def carry_exclusions(
     predecessors: Sequence[tuple[CampaignRecords, PlanExpander]],
     expander: PlanExpander,
@@ -57,9 +87,9 @@ def carry_exclusions(
     nearest = [DistantPredecessor(records, earlier, ()) for records, earlier in reversed(predecessors)]
     for records, earlier, later_plans in (*nearest, *distant_predecessors):
         matcher = PlanMatcher(earlier, expander)
-        resolver = (
-            RenameResolver(matcher, collect_excluded_jobs(records.actions)) if resolves_renames else None
-        )
+        excluded_jobs = collect_excluded_jobs(records.actions)
+        resolver = RenameResolver(matcher, excluded_jobs) if resolves_renames else None
+        history = _ExclusionHistory(earlier, later_plans, excluded_jobs)
         later_matchers = [PlanMatcher(expander, later) for later in later_plans]
         for record, action in list_operator_exclusions(records.actions):
             jobs_by_block: defaultdict[int, BitMap] = defaultdict(BitMap)
@@ -81,7 +111,9 @@ def carry_exclusions(
             for kind, keys in (("exposure", changed_ids), ("patch", changed_patches)):
                 if keys:
                     changes.append(f"{kind} {', '.join(map(str, sorted(keys)))}: {record.reason!r}")
-            if ambiguous_names and not later_plans and config.keep_exclusions != "unchanged":
+            if resolver and ambiguous_names and later_plans:
+                ambiguous_names = history.list_undecided_names(resolver, action)
+            if ambiguous_names and config.keep_exclusions != "unchanged":
                 ambiguities.append(f"{', '.join(ambiguous_names)} of {records.spec.name}: {record.reason!r}")
             if job_sets := [
                 JobSet(block, serialize_jobs(jobs)) for block, jobs in jobs_by_block.items() if jobs
