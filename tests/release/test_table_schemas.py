@@ -10,13 +10,16 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from astropy.io.votable import parse_single_table
+from msgspec.structs import replace
 
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.formats.rows_header import TableSummary
+from skyledger.pipeline.versions import CODE_DIGEST_VERSION
 from skyledger.plan.healpix import compute_centers
 from skyledger.release import building, leaf_index
 from skyledger.release.publish import publish_release
 from skyledger.release.verify import verify_release
+from skyledger.specs.reuse import Origin, ReuseSource, ReuseSpec
 from skyledger.system.errors import ReleaseRefusedError
 from tests.release.campaigns import PATCH_ORDER, FakeCampaign, TableCampaign
 from tests.release.servers import serve_release
@@ -34,7 +37,7 @@ MAP_COLUMNS = (
 
 @pytest.fixture
 def build_campaign(table_campaign):
-    def build_alternating_campaign(*tables):
+    def build_alternating_campaign(*tables, **pipeline_fields):
         class AlternatingTables(TableCampaign):
             def make_catalog(self, patch):
                 return super().make_catalog(patch)[:1]
@@ -45,7 +48,8 @@ def build_campaign(table_campaign):
                     return catalog.select(table.names).cast(table)
                 return table[: len(catalog)]
 
-        return AlternatingTables(table_campaign.plan)
+        pipeline = replace(table_campaign.plan.pipeline, **pipeline_fields)
+        return AlternatingTables(dataclasses.replace(table_campaign.plan, pipeline=pipeline))
 
     return build_alternating_campaign
 
@@ -231,3 +235,24 @@ def test_times_of_several_units_are_exported(build_campaign, tmp_path, monkeypat
     times = {(row["patch"] % 2, row["time"].isoformat()) for row in read_rows(directory)}
     assert times == {(0, "2024-10-04T00:00:00"), (1, "1970-01-01T00:00:00.000000001")}
     assert verify_release(directory).problems == []
+
+
+@pytest.mark.slow
+def test_earlier_columns_that_differ_in_case_are_published(build_campaign, tmp_path, monkeypatch):
+    with monkeypatch.context() as context:  # Encode the leaves as b6e99315 did.
+        context.setattr("skyledger.formats.catalog.check_distinct_names", lambda names: None)
+        campaign = build_campaign(build_dependent_table(b=[50], B=[18]), code_digest_version=5)
+    rows = read_rows(directory := campaign.publish_and_export(tmp_path / "release"))
+    assert {(row["b"], row["B"]) for row in rows} == {(50, 18)}
+    assert verify_release(directory).problems == []
+
+
+@pytest.mark.parametrize("has_earlier_origin", [False, True])
+def test_new_columns_that_differ_in_case_are_refused(build_campaign, has_earlier_origin):
+    tables = build_dependent_table(b=[50]), build_dependent_table(B=[18])
+    campaign = build_campaign(*tables, code_digest_version=CODE_DIGEST_VERSION)
+    if has_earlier_origin:  # None of its results was reused.
+        origin = Origin("dr0", replace(campaign.spec.pipeline, code_digest_version=5))
+        campaign.spec = replace(campaign.spec, reuse=ReuseSpec((ReuseSource("dr0"),), (origin,)))
+    with pytest.raises(ReleaseRefusedError, match="ignoring case"):
+        asyncio.run(publish_release(campaign))

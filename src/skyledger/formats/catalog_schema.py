@@ -9,7 +9,6 @@ import xxhash
 
 from skyledger.formats.catalog import (
     ADDED_COLUMNS,
-    check_distinct_names,
     decode_table,
     format_column,
     format_schema,
@@ -126,7 +125,6 @@ def unify_schemas(
                 raise ValueError(cause)
             if promoted.type != other.type:
                 fields[field.name], sources[field.name] = promoted, (patch, field)
-    check_distinct_names(fields)
     return pa.schema(
         _allow_null_items(field) if name in converted_names else field for name, field in fields.items()
     )

@@ -4,7 +4,13 @@ from collections.abc import Mapping
 
 import pyarrow as pa
 
-from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_ORDER, compute_row_cells, decode_described_table
+from skyledger.formats.catalog import (
+    CATALOG_OUTPUT,
+    INDEX_ORDER,
+    check_distinct_names,
+    compute_row_cells,
+    decode_described_table,
+)
 from skyledger.formats.catalog_schema import unify_schemas, widen_table
 from skyledger.formats.flat_tables import filter_rows
 from skyledger.formats.numeric_types import list_large_integer_columns
@@ -39,6 +45,7 @@ def concatenate_tables(tables: Mapping[str, pa.Table]) -> pa.Table:
         return pa.table({})
     large_columns = {name: key for key, table in tables.items() for name in list_large_integer_columns(table)}
     schema = unify_schemas({key: table.schema for key, table in tables.items()}, large_columns, "the job of")
+    check_distinct_names(schema.names)
     widened = [widen_table(table, schema) for table in tables.values()]
     return pa.concat_tables(widened, promote_options="permissive")
 

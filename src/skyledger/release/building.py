@@ -191,7 +191,12 @@ async def build_catalog_documents(
                     stage_key = "patch" if pipeline.is_shorthand else f"stages.{stage.gathers or stage.name}"
                     samples = [sample for part in parts for sample in part.schemas]
                     schema, is_converted = choose_schema(
-                        name, samples, stage_key, is_flat=is_flat, has_unchecked_ids=has_unchecked_ids
+                        name,
+                        samples,
+                        stage_key,
+                        is_flat=is_flat,
+                        has_unchecked_ids=has_unchecked_ids,
+                        has_unchecked_names=_has_unchecked_names(records, stage.name),
                     )
                     if not is_flat and (is_converted or any(part.has_earlier_encoding for part in parts)):
                         converted_tables.append(name)
@@ -215,6 +220,19 @@ async def build_catalog_documents(
         return documents | {SETTINGS_PATH: layout.encode_json(_arrange_outputs(settings, records, plan))}
 
     return await asyncio.to_thread(encode_documents)
+
+
+def _has_unchecked_names(records: CampaignRecords, stage_name: str) -> bool:
+    """Whether the stage has results of a pipeline version from before column names ignored letter case."""
+    pipelines = [(records.spec.name, pipeline) for pipeline in records.list_pipelines()]
+    pipelines += [(origin.campaign, origin.pipeline) for origin in records.spec.list_origins()]
+    earlier_versions = {(name, item.version) for name, item in pipelines if item.code_digest_version < 6}
+    for block, seal, _ in list_accepted_blocks(records):
+        if earlier_versions and records.spec.graph.get_stage_name(block) == stage_name:
+            versions = {(item.reused_from or records.spec.name, item.version) for item in seal.version_counts}
+            if not versions or versions & earlier_versions:  # A version 1 seal has no `version_counts`.
+                return True
+    return False
 
 
 def _arrange_outputs(

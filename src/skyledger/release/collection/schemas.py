@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import pyarrow as pa
 
-from skyledger.formats.catalog import ADDED_COLUMNS, CATALOG_OUTPUT, format_schema
+from skyledger.formats.catalog import ADDED_COLUMNS, CATALOG_OUTPUT, check_distinct_names, format_schema
 from skyledger.formats.catalog_schema import format_compatible_schema, unify_schemas
 from skyledger.formats.numeric_types import has_untyped_item
 from skyledger.formats.table_leaves import unify_leaf_schemas
@@ -21,10 +21,12 @@ def choose_schema(
     *,
     is_flat: bool = False,
     has_unchecked_ids: bool = False,
+    has_unchecked_names: bool = False,
 ) -> tuple[pa.Schema, bool]:
     """Return the table's schema, and whether any leaf has another. `stage_key` is below `pipeline`.
 
     With `has_unchecked_ids`, the samples may not report large integers under the names of `ADDED_COLUMNS`.
+    With `has_unchecked_names`, column names may differ only in letter case, as an earlier build allowed.
     """
     distinct: dict[str, tuple[int, pa.Schema]] = {}
     large_columns: dict[str, int] = {}
@@ -44,9 +46,12 @@ def choose_schema(
     try:
         if is_flat:  # Jobs of different blocks may have equal indexes.
             schemas = dict(enumerate(schema for _, schema in distinct.values()))
-            return unify_schemas(schemas, dict.fromkeys(large_columns, 0), "schema"), len(distinct) > 1
-        schema = unify_leaf_schemas(dict(distinct.values()), large_columns)
-        return schema or hats.EMPTY_CATALOG_SCHEMA, len(distinct) > 1
+            schema = unify_schemas(schemas, dict.fromkeys(large_columns, 0), "schema")
+        else:
+            schema = unify_leaf_schemas(dict(distinct.values()), large_columns) or hats.EMPTY_CATALOG_SCHEMA
+        if not has_unchecked_names:
+            check_distinct_names(schema.names)
+        return schema, len(distinct) > 1
     except ValueError as error:
         name = table.removesuffix(UNLOCATED_SUFFIX) if is_flat else table
         key = "catalog_columns" if name == CATALOG_OUTPUT else f"table_columns.{name}"
