@@ -1,10 +1,12 @@
 """What a fingerprint takes from keys whose effects no record shows (R17.4, R18)."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
 from skyledger.software.own_changes import find_changed_own_file
-from skyledger.software.records import UNOBSERVED_KEY, Record
+from skyledger.software.records import UNOBSERVED_KEY, Record, conceal_digest
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
 from skyledger.specs.reuse import Origin, ReuseSpec
 from tests.plan.stage_plans import build_stage_plan
@@ -102,8 +104,19 @@ def test_waived_label_stands_for_the_nearest_ancestors_files():
 def test_record_is_compared_with_the_submitted_files(current, observed_change, unobserved_change):
     observed = Record({("content", "{pipeline}/read"): "a", ("type", "{pipeline}/missed"): "absent"})
     for record, name in ((observed, observed_change), (Record({UNOBSERVED_KEY: ""}), unobserved_change)):
-        changed = find_changed_own_file(record, encode_files(read="a", other="a"), encode_files(**current))
+        changed = find_changed_own_file(
+            record, encode_files(read="a", other="a"), encode_files(**current), b"key"
+        )
         assert changed == (name and f"{{pipeline}}/{name}")
+
+
+@pytest.mark.parametrize("is_observed", [True, False])
+@pytest.mark.parametrize(("contents", "expected"), [("a", None), ("b", "{pipeline}/read")])
+def test_plain_and_keyed_digests_of_an_own_file_are_comparable(is_observed, contents, expected):
+    for earlier, current in permutations(("a", conceal_digest(contents, b"key"))):
+        record = Record({("content", "{pipeline}/read"): earlier} if is_observed else {UNOBSERVED_KEY: ""})
+        submissions = encode_files(read=earlier), encode_files(read=current)
+        assert find_changed_own_file(record, *submissions, b"key") == expected
 
 
 def test_tables_that_an_earlier_build_may_have_guessed_are_not_reused():

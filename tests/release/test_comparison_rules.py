@@ -1,5 +1,6 @@
 """Which results of a successor a release compares with each other."""
 
+import pytest
 from msgspec.structs import replace
 
 from skyledger.protocol.software import FindingKind, SoftwareUse, list_comparison_rules
@@ -45,3 +46,27 @@ def test_sites_may_differ_in_an_own_file_only_in_a_version_of_an_earlier_build()
             use = SoftwareUse(site, "image", None, "1", record.digest, None, "worker")
             comparison.add_use(use, record.encode())
         assert [finding.kind for finding in comparison.list_findings()] == expected
+
+
+PLAIN_DIGEST, KEYED_DIGEST, OTHER_KEYED_DIGEST = "a" * 64, "hmac-" + "b" * 64, "hmac-" + "c" * 64
+
+
+@pytest.mark.parametrize(
+    ("results", "has_conflict"),
+    [
+        ([("a", PLAIN_DIGEST), (None, KEYED_DIGEST)], False),
+        ([(None, PLAIN_DIGEST), ("a", KEYED_DIGEST)], False),
+        ([(None, PLAIN_DIGEST), (None, KEYED_DIGEST)], True),
+        ([("a", "absent"), (None, KEYED_DIGEST)], True),
+        ([("a", PLAIN_DIGEST), (None, "d" * 64)], True),
+        ([("a", PLAIN_DIGEST), (None, KEYED_DIGEST), (None, OTHER_KEYED_DIGEST)], True),
+    ],
+)
+def test_reused_result_may_have_the_other_form_of_an_own_digest(results, has_conflict):
+    reuse = ReuseSpec((ReuseSource("a"),), (Origin("a", PIPELINE),))
+    comparison = SoftwareComparison(list_comparison_rules([PIPELINE], reuse))
+    for reused_from, digest in results:
+        record = Record({("content", "{pipeline}/gain.txt"): digest})
+        use = SoftwareUse("lyra", "image", reused_from, "1", record.digest, None, "worker")
+        comparison.add_use(use, record.encode())
+    assert [finding.kind for finding in comparison.list_findings()] == [FindingKind.CONFLICT] * has_conflict

@@ -103,7 +103,7 @@ class SoftwareComparison:
         for scope in (group, ("", *group[1:])) if rule.requires_observation else (group,):
             if scope not in self._detectors:
                 self._detectors[scope] = ConflictDetector(rule.unchecked_inputs, own_files_only=not scope[0])
-            self._detectors[scope].add_record(record, use)
+            self._detectors[scope].add_record(record, use, is_reused=bool(use.reused_from))
 
     def _add_label(self, group: _Group, use: SoftwareUse, rule: ComparisonRule | None) -> None:
         """Labels are compared as the build that derived them did: their last digits identify the software."""

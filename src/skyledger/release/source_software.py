@@ -65,6 +65,7 @@ async def _find_changed_files(
         ):
             contents = await client.stores.read_file(use.record, list(client.cluster.sites))
             record = await asyncio.to_thread(Record.decode, contents)
-            if name := find_changed_own_file(record, earlier.submitted_files, pipeline.submitted_files):
+            submissions = earlier.submitted_files, pipeline.submitted_files
+            if name := find_changed_own_file(record, *submissions, client.get_record_key()):
                 changed_files[key] = name
     return changed_files

@@ -1,5 +1,6 @@
 """Finds the names for which two attempts observed different values. It does no I/O."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from skyledger.software.lookups import LookupComparison
 from skyledger.software.markers import list_data_names, list_polled_names
 from skyledger.software.records import (
     ABSENT,
+    CONCEALED_PREFIX,
     ENVIRONMENT_KEY,
     PACKAGE_LABEL,
     PIPELINE_LABEL,
@@ -37,6 +39,7 @@ Source = TypeVar("Source")
 _LOADER_CACHE_PATH = "/etc/ld.so.cache"
 # The types that `stat` also reports for a path that its directory does not list.
 _UNLISTED_NAMES = ("..", BYTECODE_DIRECTORY)
+_PLAIN_DIGEST = re.compile("[0-9a-f]{64}")
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +62,8 @@ class ConflictDetector(Generic[Source]):
         self._conflicts: dict[str, Conflict[Source]] = {}
         self._digests: set[str] = set()
         self._values: dict[FactKey, tuple[str, Source]] = {}
+        # By name, then by the value and whether the result was reused.
+        self._own_contents: dict[str, dict[tuple[str, bool], Source]] = defaultdict(dict)
         self._listings: dict[str, tuple[dict[str, str], Source]] = {}
         self._probes: dict[str, dict[str, tuple[bool, Source]]] = defaultdict(dict)  # By directory and entry.
         self._role_contents: dict[str, dict[tuple[frozenset[str], bool], Source]] = defaultdict(dict)
@@ -78,7 +83,7 @@ class ConflictDetector(Generic[Source]):
             if not self._filter.find_pattern(name)
         ]
 
-    def add_record(self, record: Record, source: Source) -> None:
+    def add_record(self, record: Record, source: Source, *, is_reused: bool = False) -> None:
         """`source` identifies the record in conflicts, for example by its worker."""
         if record.digest in self._digests:
             return
@@ -87,14 +92,18 @@ class ConflictDetector(Generic[Source]):
             self._marker_names.update(list_polled_names(record.facts))
             self._data_names.update(list_data_names(record.facts))
             self._variables.add_record(record, source)
-        for name, first_source in self._compare_record(record, source):
+        for name, first_source in self._compare_record(record, source, is_reused):
             if name not in self._conflicts and not self._filter.find_pattern(name):
                 self._conflicts[name] = Conflict(format_name(name), first_source, source)
 
-    def _compare_record(self, record: Record, source: Source) -> Iterator[tuple[str, Source]]:
+    def _compare_record(
+        self, record: Record, source: Source, is_reused: bool
+    ) -> Iterator[tuple[str, Source]]:
         for key, value in (select_shared_facts(record) if self._own_files_only else record.facts).items():
             aspect, name = key
-            if is_path_aspect(aspect) or aspect in ("staged", PROBE_ASPECT) or key == ENVIRONMENT_KEY:
+            if aspect == "content" and is_own_name(name):
+                yield from self._compare_own_contents(name, value, source, is_reused)
+            elif is_path_aspect(aspect) or aspect in ("staged", PROBE_ASPECT) or key == ENVIRONMENT_KEY:
                 if (first := self._values.get(key)) is None:
                     self._values[key] = value, source
                     yield from self._compare_with_listing(record, aspect, name, source)
@@ -104,6 +113,20 @@ class ConflictDetector(Generic[Source]):
             yield from self._compare_roles(record, source)
             yield from self._aliases.compare_record(record, source)
             yield from self._lookups.compare_record(record, source)
+
+    def _compare_own_contents(
+        self, name: str, value: str, source: Source, is_reused: bool
+    ) -> Iterator[tuple[str, Source]]:
+        """A plain and a keyed digest are comparable only with the key, as `find_changed_own_file` did."""
+        if name in self._conflicts or (value, is_reused) in (sources := self._own_contents[name]):
+            return
+        for (other_value, is_other_reused), other_source in sources.items():
+            if other_value != value and not (
+                (is_reused or is_other_reused) and _has_both_digest_forms(value, other_value)
+            ):
+                yield name, other_source
+                return
+        sources[value, is_reused] = source
 
     def _compare_with_listing(
         self, record: Record, aspect: str, name: str, source: Source
@@ -145,6 +168,11 @@ class ConflictDetector(Generic[Source]):
                     ):
                         yield role, other_source
                 earlier[key] = source
+
+
+def _has_both_digest_forms(*values: str) -> bool:
+    has_keyed_digest = any(value.startswith(CONCEALED_PREFIX) for value in values)
+    return has_keyed_digest and any(map(_PLAIN_DIGEST.fullmatch, values))
 
 
 def select_shared_facts(record: Record) -> Facts:

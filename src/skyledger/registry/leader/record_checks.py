@@ -21,6 +21,7 @@ from skyledger.protocol.software import (
     ReuseQuery,
     SoftwareUse,
     UseKey,
+    derive_record_key,
 )
 from skyledger.protocol.storage import Availability, FetchOptions, Purpose
 from skyledger.registry.leader.context import LeaderContext
@@ -90,7 +91,8 @@ class RecordVerifier:
             # Workers may all have an outdated copy, or may not have read the changed file yet.
             expected = query.reuse.list_equivalent_pipelines(query.pipeline, origin, query.stage)
             contents = await self._context.stores.read_file(use.record)
-            name = await asyncio.to_thread(_find_submitted_change, contents, origin.pipeline, expected)
+            key = derive_record_key(self._context.network.validator.hello.cluster_id)
+            name = await asyncio.to_thread(_find_submitted_change, contents, origin.pipeline, expected, key)
             verdicts.append(f"{name} differs from the submitted file" if name else "")
             item = CheckedRecord(
                 use.record, query.stage not in origin.waived_stages, not use.is_accepted_by(accepted)
@@ -152,14 +154,15 @@ class RecordVerifier:
 
 
 def _find_submitted_change(
-    contents: bytes, earlier: PipelineSpec, expected: Sequence[PipelineSpec]
+    contents: bytes, earlier: PipelineSpec, expected: Sequence[PipelineSpec], record_key: bytes
 ) -> str | None:
     """Return None if the record agrees with the submitted files of one of `expected`."""
     if earlier in expected:
         return None
     record = Record.decode(contents)
     names = [
-        find_changed_own_file(record, earlier.submitted_files, item.submitted_files) for item in expected
+        find_changed_own_file(record, earlier.submitted_files, item.submitted_files, record_key)
+        for item in expected
     ]
     return names[0] if all(names) else None
 
