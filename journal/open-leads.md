@@ -11,6 +11,7 @@ Independent testers (models) and the authors of the fixes found these by reading
 - Signals: short writes on aarch64; shortened `readv` and `recvmsg`; an untraced function with its own handler.
 - Reads: a probe through a link inside a FUSE or overlay image; a reverted overwrite with equal size and mtime during a new hard link; an ELF file on tmpfs that changes through `mmap`;
   the pipeline's absolute path in a parameter; a lock of mode 0600 without "lock" in its name; a directory that is swapped back and then gains an entry.
+- A directory above a root is no fact, so `stat` of one that has become a link is reused. Seed 375 of `test_no_stale_reuse_in_many_trials` shows it if the trials get a `{home}` root, which they had only briefly.
 - A successor that accepts earlier records publishes their plain digests of group-readable files again (seen once).
 - Two ledger histories that both ended under an earlier release, one of them compacted there, have only their terms compared.
 - A diverged site that does not vote may give receipts for 30 s after a peer's election.
@@ -23,6 +24,7 @@ Independent testers (models) and the authors of the fixes found these by reading
 - On site storage, a new leader drops kept outputs only once a probe write fails. A rebuilt site there may never prove the loss of over 100,000 intermediates.
 - A store whose slow fsyncs overlap counts as busy, not hung. `status` does not name slow registry disks.
 - `verify_files` retries for ever if a file cannot be quarantined.
+- Jobs that update a scratch database of their own import conflict, and need `unchecked_inputs`.
 - Two logins with different `LANG` can refuse a release. HTCondor pilots lose exported shell functions. The table reader refuses `key,value` above `filter,g`.
 - If the cluster's directory is also the pipeline's, `submit` records its certificates and seeds, so a repeated `submit` is refused once they change (seen in the golden generator).
 
