@@ -8,11 +8,12 @@ from skyledger.client import triage
 from skyledger.client.jobs import JobsClient
 from skyledger.config.campaign import Policy
 from skyledger.pipeline import PatchJob
-from skyledger.protocol.control import UpdatePipeline
+from skyledger.protocol.control import RaiseExclusionLimit, UpdatePipeline
 from skyledger.protocol.records import CatalogSchema, MoveReason
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.schemas import ProvisionalSchemas
 from tests.simulation.cluster import CAMPAIGN, SimulatedCluster
+from tests.simulation.invariants.reuse import read_accepted_rows
 from tests.simulation.invariants.violations import ViolationError
 from tests.simulation.scripting import list_move_reasons, simulate_cluster, start_campaign, wait_until_blocked
 from tests.simulation.settings import LYRA, NORTHMOOR, SITES, WESTHAVEN
@@ -56,7 +57,13 @@ async def test_later_catalogs_are_converted_or_fail_until_an_update(cluster: Sim
     ]
     cluster.pipeline.build_columns = build_convertible_columns
     await update_pipeline(cluster)
+    # Each attempt may exclude its job, and the failing patches have had several.
+    await cluster.operators[LYRA].commit_action(None, RaiseExclusionLimit(1.0), "a small stage")
     await cluster.finish_campaign()
+    rows = read_accepted_rows(cluster.monitor.files, cluster.campaign)
+    assert {row["exclusion_reason"] for row in rows.values()} == {None, "saturated"}
+    patch_rows = [row for key, row in rows.items() if len(key) == 1 and row["outcome"] == "succeeded"]
+    assert any(row["pipeline_version"] == "corrected" for row in patch_rows)
 
 
 async def run_isolated_site(cluster: SimulatedCluster, isolated_columns, columns) -> None:
