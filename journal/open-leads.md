@@ -11,7 +11,7 @@ Independent testers (models) and the authors of the fixes found these by reading
 - Signals: short writes on aarch64; shortened `readv` and `recvmsg`; an untraced function with its own handler.
 - Reads: a probe through a link inside a FUSE or overlay image; a reverted overwrite with equal size and mtime during a new hard link; an ELF file on tmpfs that changes through `mmap`;
   the pipeline's absolute path in a parameter; a lock of mode 0600 without "lock" in its name; a directory that is swapped back and then gains an entry.
-- A directory above a root is no fact, so `stat` of one that has become a link is reused. Seed 375 of `test_no_stale_reuse_in_many_trials` shows it if the trials get a `{home}` root, which they had only briefly.
+- A pipeline's file that both submissions omit, and that equals a private one at one site only, is not compared with a reused result's plain digest.
 - A successor that accepts earlier records publishes their plain digests of group-readable files again (seen once).
 - Two ledger histories that both ended under an earlier release, one of them compacted there, have only their terms compared.
 - A diverged site that does not vote may give receipts for 30 s after a peer's election.
@@ -39,5 +39,7 @@ A reviewer (a model) of the changed tests found two:
 
 - `list_conflicts` in `tests/software/attempts.py` omits `env.*`, which now refuses a release, so it can hide false refusals.
 - `test_job_may_write_only_a_database_that_it_has_created_or_that_is_unchecked` no longer asserts that the creator's result is not reused.
+
+The random trials of `test_no_stale_reuse_in_many_trials` have no `{home}` root. With one, seed 375 finds the README's bug of a directory that becomes a link; add the root again with that fix.
 
 `tests/golden/test_upgrade.py` publishes version 5 with `--allow-mixed-software`, because its records describe another machine.
