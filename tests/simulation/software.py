@@ -22,9 +22,8 @@ def list_software_replacements(behavior):
 
         def __init__(self, pipeline, stage_name, directory, variable_key):
             self._path = SOFTWARE_DIRECTORY + stage_name
-            self._facts = build_stage_context(
-                pipeline.spec, stage_name, directory, {}, variable_key
-            ).declared_facts
+            self.context = build_stage_context(pipeline.spec, stage_name, directory, {}, variable_key)
+            self._facts = self.context.declared_facts
             self._verdicts = {}
 
         def has_evidence(self, _layers):
