@@ -100,13 +100,14 @@ def test_a_busy_event_loop_causes_no_election(members, busy_indexes):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("max_busy_s", [15.0, 0.1])
-def test_a_marked_callback_causes_an_election_only_after_its_limit(members, monkeypatch, max_busy_s):
+def test_a_computation_causes_an_election_only_after_its_limit(members, monkeypatch, max_busy_s):
     def run_long_callback():
-        with group.busy_marker:
-            time.sleep(STALL_S)
+        deadline = time.monotonic() + STALL_S
+        while time.monotonic() < deadline:
+            pass
 
-    monkeypatch.setattr("skyledger.net.busy.MAX_BUSY_S", max_busy_s)
-    group, term = members[0].group, members[0].group.term
+    monkeypatch.setattr("skyledger.net.keepalive.MAX_BUSY_S", max_busy_s)
+    term = members[0].group.term
     members[0].run_in_one_iteration([run_long_callback])
     time.sleep(STALL_S + 0.2)
     assert ({member.group.term for member in members} == {term}) == (max_busy_s > STALL_S)

@@ -1,7 +1,6 @@
 import asyncio
 from types import SimpleNamespace
 
-from skyledger.net.busy import BusyMarker
 from skyledger.registry import compaction
 from skyledger.registry.progress import RowsLocation
 from skyledger.system.clock import get_time
@@ -14,7 +13,6 @@ class GrowingLog:
     """Gains one entry between checks, which is large enough to cause a snapshot."""
 
     compacted_index = 0
-    busy_marker = BusyMarker()
 
     @property
     def applied_index(self):

@@ -59,8 +59,7 @@ class LedgerServer:
             await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
             if self._group.applied_index - snapshot_index >= ENTRIES_PER_SNAPSHOT:
                 snapshot_index = self._group.applied_index
-                with self._group.busy_marker:
-                    snapshot = self._machine.take_snapshot()
+                snapshot = self._machine.take_snapshot()
                 await self._group.compact(snapshot_index, snapshot)
 
     async def _propose_command(self, caller: Identity, proposal: Proposal) -> Decision:
@@ -148,8 +147,7 @@ class LedgerServer:
                     await self._group.wait_until_applied(self._group.applied_index + 1)
         if machine.ledger.sequence <= position.sequence:
             return LedgerChanges(None, machine.cluster_version)
-        with self._group.busy_marker:
-            return LedgerChanges(machine.ledger.build_delta(position.sequence), machine.cluster_version)
+        return LedgerChanges(machine.ledger.build_delta(position.sequence), machine.cluster_version)
 
     def _check_sites(self, sites: list[str]) -> None:
         if unknown_sites := sorted(set(sites) - set(self._cluster.sites)):

@@ -1,31 +1,25 @@
-"""Lets a callback declare that it is long but finite, so that its event loop does not count as hung (R15)."""
+"""Tells a thread that computes from one that is blocked, polling or suspended (R15)."""
 
-import math
 import time
+from typing import NamedTuple
 
-MAX_BUSY_S = 15.0
+from skyledger.system.procfs import read_thread_times
+
+MAX_BUSY_S = 15.0  # Then a computation counts as an infinite loop.
+MIN_CPU_SHARE = 0.2  # A thread that shares the interpreter lock with others gets only a part of the time.
+MIN_ELAPSED_S = 0.01  # The kernel adds a wait to `queued_s` only at its end, so one may exceed the interval.
 
 
-class BusyMarker:
-    """A reentrant context manager for work that a successor would have to do too.
+class ThreadSample(NamedTuple):
+    taken_at: float
+    cpu_s: float
+    queued_s: float  # Time in the kernel's run queue.
 
-    It must not span an `await`. Other threads read `is_busy`.
-    """
+    def has_computed_since(self, previous: "ThreadSample") -> bool:
+        """Time in the run queue is disregarded, so that the answer does not depend on the machine's load."""
+        elapsed_s = self.taken_at - previous.taken_at - (self.queued_s - previous.queued_s)
+        return self.cpu_s - previous.cpu_s > MIN_CPU_SHARE * max(elapsed_s, MIN_ELAPSED_S)
 
-    def __init__(self) -> None:
-        self._depth = 0
-        self._busy_until = -math.inf
 
-    @property
-    def is_busy(self) -> bool:
-        return time.monotonic() < self._busy_until
-
-    def __enter__(self) -> None:
-        if not self._depth:
-            self._busy_until = time.monotonic() + MAX_BUSY_S
-        self._depth += 1
-
-    def __exit__(self, *_exception: object) -> None:
-        self._depth -= 1
-        if not self._depth:
-            self._busy_until = min(self._busy_until, time.monotonic())
+def sample_thread(pid: int, thread_id: int) -> ThreadSample:
+    return ThreadSample(time.monotonic(), *read_thread_times(pid, thread_id))

@@ -5,7 +5,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from skyledger.config.cluster import ClusterConfig, Node, Role
-from skyledger.net.busy import BusyMarker
 from skyledger.net.dispatch import Dispatcher
 from skyledger.net.health import SiteHealth
 from skyledger.net.retries import RetryBudget
@@ -35,7 +34,6 @@ class Endpoint(abc.ABC):
         self._cluster = cluster
         self._dispatcher = Dispatcher(name, identity.site, validator)
         self.limiter = self._dispatcher.limiter
-        self.busy_marker = BusyMarker()
         self.retry_budget = RetryBudget()
         self.health = {site: SiteHealth() for site in cluster.all_sites}
 

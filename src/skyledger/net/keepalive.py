@@ -1,11 +1,11 @@
 """Repeats heartbeats from a second thread while the event loop is busy, but not while it is hung (R15).
 
-A busy loop finishes callbacks, however late its timers are. A hung one stays in one callback, outside a
-`BusyMarker`.
+A busy loop finishes callbacks, however late its timers are, or computes in one for up to `MAX_BUSY_S`.
 """
 
 import asyncio
 import gc
+import os
 import sys
 import threading
 import time
@@ -14,7 +14,7 @@ from collections.abc import Callable, Mapping
 from types import FrameType
 from typing import Any, NamedTuple, Protocol
 
-from skyledger.net.busy import BusyMarker
+from skyledger.net.busy import MAX_BUSY_S, sample_thread
 from skyledger.net.rpc import Method
 
 CHECK_INTERVAL_S = 0.05
@@ -35,12 +35,26 @@ class LoopProbe:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._thread_id = threading.get_ident()
-        self._iteration_count = self._callback_depth = 0
+        self._thread_id, self._native_thread_id = threading.get_ident(), threading.get_native_id()
+        self._iteration_count = self._callback_depth = self._progress_count = 0
+        self._callback: object = None
+        self._thread_sample = sample_thread(os.getpid(), self._native_thread_id)
+        self._busy_until = 0.0
         self._loop.call_soon(self._record_iteration)
 
-    def take_sample(self) -> tuple[int, list[FrameType]]:
-        """Two samples are equal unless the loop has finished a callback in between."""
+    def take_sample(self) -> int:
+        """Two samples are equal only if the loop is hung."""
+        callback, thread = self._identify_callback(), sample_thread(os.getpid(), self._native_thread_id)
+        if callback != self._callback:
+            self._callback, self._busy_until = callback, thread.taken_at + MAX_BUSY_S
+            self._progress_count += 1
+        elif thread.taken_at < self._busy_until and thread.has_computed_since(self._thread_sample):
+            self._progress_count += 1
+        self._thread_sample = thread
+        return self._progress_count
+
+    def _identify_callback(self) -> tuple[int, list[FrameType]]:
+        """Two results are equal unless the loop has finished a callback in between."""
         self._loop.call_soon_threadsafe(self._record_iteration)
         with _sampling_lock:
             gc.disable()  # Before Python 3.11.9, a collection inside `_current_frames` can deadlock.
@@ -50,16 +64,8 @@ class LoopProbe:
 
     def _record_iteration(self) -> None:
         self._iteration_count += 1
+        self._callback = None  # Its frames would keep the callback's local variables alive.
         self._callback_depth = len(_list_frames(sys._getframe()))
-
-
-class ProgressProbe(NamedTuple):
-    loop_probe: LoopProbe
-    busy_marker: BusyMarker
-
-    def take_sample(self) -> object:
-        """Two samples are equal only if the loop is hung."""
-        return object() if self.busy_marker.is_busy else self.loop_probe.take_sample()
 
 
 class MessageSender(Protocol):
@@ -72,7 +78,7 @@ class KeepaliveSender:
     """Runs in a `LoopThread`, with connections of its own. The probed loop replaces `table`'s values."""
 
     def __init__(
-        self, create_network: Callable[[], MessageSender], probe: ProgressProbe, table: dict[str, Keepalives]
+        self, create_network: Callable[[], MessageSender], probe: LoopProbe, table: dict[str, Keepalives]
     ) -> None:
         self._network = create_network()
         self._probe = probe

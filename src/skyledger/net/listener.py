@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from skyledger.net.keepalive import CHECK_INTERVAL_S, ProgressProbe
+from skyledger.net.keepalive import CHECK_INTERVAL_S, LoopProbe
 from skyledger.net.limited_log import RateLimitedLog
 from skyledger.net.liveness import BUSY, PROBE, PROBE_TIMEOUT_S, REFUSED
 from skyledger.net.tasks import TaskSet
@@ -145,7 +145,7 @@ class HandshakeQueue:
 class Listener:
     """Runs in a `LoopThread`."""
 
-    def __init__(self, handshakes: HandshakeQueue, loop_probe: ProgressProbe) -> None:
+    def __init__(self, handshakes: HandshakeQueue, loop_probe: LoopProbe) -> None:
         self._loop = asyncio.get_running_loop()
         self._handshakes = handshakes
         self._loop_probe = loop_probe

@@ -3,7 +3,6 @@
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Protocol
 
-from skyledger.net.busy import BusyMarker
 from skyledger.net.calls import ErrorCode as ErrorCode
 from skyledger.net.calls import Identity as Identity
 from skyledger.net.calls import Method as Method
@@ -34,7 +33,6 @@ class Network(Protocol):
     identity: Identity
     validator: PeerValidator
     expiry_tracker: ExpiryTracker
-    busy_marker: BusyMarker
     limiter: Limiter
     retry_budget: RetryBudget
     health: dict[str, SiteHealth]
@@ -83,7 +81,7 @@ class Network(Protocol):
     ) -> None:
         """From `delay_s` on, repeat each of `messages` to its target, until the next call for `method`.
 
-        A busy event loop does not delay them, and a hung one ends them. See also `busy_marker`.
+        A busy event loop does not delay them, and a hung one ends them.
         """
 
     def register_receiver(

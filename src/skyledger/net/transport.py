@@ -17,7 +17,7 @@ from skyledger.net.codec import decode_body, encode_body
 from skyledger.net.dialer import Dialer
 from skyledger.net.endpoint import Endpoint
 from skyledger.net.inbound import InboundConnection, ServerState
-from skyledger.net.keepalive import Keepalives, KeepaliveSender, LoopProbe, ProgressProbe
+from skyledger.net.keepalive import Keepalives, KeepaliveSender, LoopProbe
 from skyledger.net.listener import FRONT_END_PROTOCOL, LISTEN_BACKLOG, HandshakeQueue, Listener
 from skyledger.net.loop_thread import LoopThread
 from skyledger.net.relay import Relay
@@ -186,8 +186,7 @@ class TlsNetwork(Endpoint):
     ) -> None:
         self._keepalives[method.name] = Keepalives(time.monotonic() + delay_s, method, messages, interval_s)
         if not (self._keepalive_thread or self._is_closed):
-            probe = ProgressProbe(LoopProbe(), self.busy_marker)
-            create_sender = partial(KeepaliveSender, self._create_sender, probe, self._keepalives)
+            create_sender = partial(KeepaliveSender, self._create_sender, LoopProbe(), self._keepalives)
             self._keepalive_thread = LoopThread("keepalive", create_sender)
 
     def create_listener(self) -> LoopThread[Listener]:
@@ -195,9 +194,7 @@ class TlsNetwork(Endpoint):
         handshakes = HandshakeQueue(
             self._tasks, create_protocol, self._server.can_admit_worker, self._server.evict_handshakes
         )
-        return LoopThread(
-            "listener", partial(Listener, handshakes, ProgressProbe(LoopProbe(), self.busy_marker))
-        )
+        return LoopThread("listener", partial(Listener, handshakes, LoopProbe()))
 
     async def close(self) -> None:
         self._is_closed = True

@@ -66,7 +66,6 @@ class RaftGroup(Generic[ResultT]):
         self.applied_index = 0
         self.disk_failure: str | None = None
         self.name = name
-        self.busy_marker = network.busy_marker
         self._node = node
         self._state_machine = state_machine
         self._limits = limits
@@ -391,8 +390,7 @@ class RaftGroup(Generic[ResultT]):
         chunks = await self._driver.load_payloads(snapshot.chunks, snapshot.index)
         if chunks is not None:
             self.applied_index = snapshot.index
-            with self.busy_marker:
-                self._state_machine.restore(b"".join(chunks))
+            self._state_machine.restore(b"".join(chunks))
 
     async def _apply_entries(self) -> None:
         last_index = min(self._driver.core.state.commit_index, self.applied_index + APPLY_BATCH_ENTRIES)
@@ -408,8 +406,7 @@ class RaftGroup(Generic[ResultT]):
                 self._driver.notify_change()
                 await asyncio.sleep(0)
             started_at = time.monotonic()
-            with self.busy_marker:  # Every replica applies the entry, so an election would gain nothing.
-                self._apply_entry(entry, data)
+            self._apply_entry(entry, data)
             slice_s += (duration_s := time.monotonic() - started_at)
             self._mean_apply_s += (duration_s - self._mean_apply_s) / APPLY_BATCH_ENTRIES
 

@@ -26,8 +26,7 @@ async def run_compaction(group: RaftGroup[CompletionResult | None], machine: Reg
         if bytes_until_snapshot <= 0:
             if len(snapshots) >= MAX_PENDING_SNAPSHOTS:
                 del snapshots[_find_redundant_snapshot([index for index, _ in snapshots])]
-            with group.busy_marker:
-                snapshot = machine.take_snapshot()
+            snapshot = machine.take_snapshot()
             snapshots.append((group.applied_index, snapshot))
             bytes_until_snapshot = max(MIN_BYTES_PER_SNAPSHOT, LOG_TO_SNAPSHOT_RATIO * len(snapshot))
         if usable := list(takewhile(lambda candidate: not _has_rows_up_to(machine, candidate[0]), snapshots)):

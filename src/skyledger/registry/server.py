@@ -132,8 +132,7 @@ class RegistryServer:
                 is_rejoining=is_rejoining,
             )
             if context.is_current:
-                with network.busy_marker:
-                    self._services = LeaderServices(context, self._ledger_replica)
+                self._services = LeaderServices(context, self._ledger_replica)
                 if is_rejoining:
                     await self._wait_for_rejoin(context)
                 else:

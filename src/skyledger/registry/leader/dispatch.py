@@ -152,8 +152,7 @@ class Dispatcher:
         After an exception the queue and the leases may be inconsistent, and are rebuilt as in a failover.
         """
         try:
-            with self._context.network.busy_marker:
-                yield
+            yield
             if self._machine.has_offers:
                 self._has_offers.set()
         except RpcError:

@@ -159,8 +159,7 @@ class LedgerLink:
             self._position
         )
         if is_extension and has_formed:
-            with self._context.network.busy_marker:
-                delta = replica.ledger.build_delta(base_sequence)
+            delta = replica.ledger.build_delta(base_sequence)
             await self._commit_delta(delta, replica.cluster_version)
 
     async def _fetch_decisions(self) -> float:
@@ -176,8 +175,7 @@ class LedgerLink:
         if delta.site_modes.get_record(site).has_ended_incarnation(incarnation):
             # The new epochs are not this registry's to work on. Its nodes are about to exit.
             raise RpcError(ErrorCode.REVOKED, f"incarnation {incarnation} of {site} has ended")
-        with self._context.network.busy_marker:
-            entries = list(split_delta(replace(delta, history_token=secrets.randbits(63)), version))
+        entries = list(split_delta(replace(delta, history_token=secrets.randbits(63)), version))
         for entry in entries:
             started_at = get_time()
             await self._context.commit_entry(entry, version)

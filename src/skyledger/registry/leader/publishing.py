@@ -175,8 +175,7 @@ class Publisher:
         if built.release and not request.is_check_only:
             added = [file for file in built.release.documents.values() if file not in documents]
             availability |= await self._find_files(campaign, added, with_blocks=False)
-        with self._context.network.busy_marker:
-            found = check_replica_counts(campaign, availability)
+        found = check_replica_counts(campaign, availability)
         if reasons := found.refusal_reasons + built.refusal_reasons:
             if not (is_permanent := found.is_permanent or built.is_permanent):
                 problems = (await self._queries.build_status(campaign)).problem_details
@@ -204,13 +203,11 @@ class Publisher:
         """Ask two reachable sites for each block, its holders first, and then one more while that fails."""
         sites, documents = self._list_reachable_sites(), list(dict.fromkeys(documents))
         availability: AvailabilityBySite = defaultdict(dict)
-        busy_marker = self._context.network.busy_marker  # Each pass over a year's blocks is long.
-        with busy_marker:
-            candidates = [
-                (record.seal, sorted(sites, key=record.holders.__contains__, reverse=True))
-                for record in campaign.ledger.records.values()
-                if with_blocks and record.seal
-            ]
+        candidates = [
+            (record.seal, sorted(sites, key=record.holders.__contains__, reverse=True))
+            for record in campaign.ledger.records.values()
+            if with_blocks and record.seal
+        ]
         start_locks = {site: asyncio.Lock() for site in sites}
 
         async def send_request(site: str, request: ConfirmRequest) -> None:
@@ -224,11 +221,10 @@ class Publisher:
             site: str, documents: list[FileRef], seals: Sequence[Seal], *, allows_down_stores: bool = False
         ) -> None:
             requests = [ConfirmRequest(documents, [], allows_down_stores)] if documents else []
-            with busy_marker:
-                requests += [
-                    ConfirmRequest([], batch, allows_down_stores)
-                    for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
-                ]
+            requests += [
+                ConfirmRequest([], batch, allows_down_stores)
+                for batch in split_batches(seals, CONFIRM_BATCH_BYTES, _estimate_read_bytes)
+            ]
             concurrency = CONFIRMS_PER_STORE * len(self._context.cluster.sites[site].stores)
             await process_items(
                 partial(send_request, site), requests, min(concurrency, MAX_CONFIRMS_PER_SITE)
@@ -240,11 +236,10 @@ class Publisher:
             *(slice(index, index + 1) for index in range(site_count, len(sites))),
         ):
             seals: dict[str, list[Seal]] = {site: [] for site in sites}
-            with busy_marker:
-                for seal, ranked_sites in candidates:
-                    if not _is_confirmed(campaign, availability[seal.manifest]):
-                        for site in ranked_sites[choice]:
-                            seals[site].append(seal)
+            for seal, ranked_sites in candidates:
+                if not _is_confirmed(campaign, availability[seal.manifest]):
+                    for site in ranked_sites[choice]:
+                        seals[site].append(seal)
             await asyncio.gather(
                 *(ask_site(site, [] if choice.start else documents, seals[site]) for site in sites)
             )
@@ -254,8 +249,7 @@ class Publisher:
                 results = availability[file]
                 return results.get(site) == Availability.DEGRADED and not _is_confirmed(campaign, results)
 
-            with busy_marker:
-                seals = [seal for seal, _ in candidates if is_needed(seal.manifest)]
+            seals = [seal for seal, _ in candidates if is_needed(seal.manifest)]
             await ask_site(site, list(filter(is_needed, documents)), seals, allows_down_stores=True)
 
         await asyncio.gather(*map(ask_degraded_site, sites))

@@ -123,8 +123,7 @@ class QueryHandler:
         return collect_records(await self._context.read_campaign(query.campaign))
 
     async def get_ledger_delta(self, _caller: Identity, base_sequence: int) -> LedgerDelta:
-        with self._context.network.busy_marker:
-            return self._context.machine.ledger.build_delta(base_sequence)
+        return self._context.machine.ledger.build_delta(base_sequence)
 
     async def get_site_reports(self, _caller: Identity, _request: None) -> dict[str, AgedReport]:
         return self._reporter.collect_reports()

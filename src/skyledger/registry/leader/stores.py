@@ -140,8 +140,7 @@ class StoreMonitor:
             self._degraded[heartbeat.store] = heartbeat
         else:
             self._degraded.pop(heartbeat.store, None)
-        with self._context.network.busy_marker:  # A restarted store gets every block of the latest campaign.
-            update = self._retention_log.get_update(0 if replaces_facts else heartbeat.ledger_sequence)
+        update = self._retention_log.get_update(0 if replaces_facts else heartbeat.ledger_sequence)
         self._review_routes()
         campaigns = self._context.machine.ledger.campaigns.values()
         update = msgspec.structs.replace(
