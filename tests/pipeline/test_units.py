@@ -12,8 +12,9 @@ from skyledger.formats.catalog import encode_rows_as_leaf
 from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import cast_catalog
 from skyledger.pipeline.columns import PackedColumn
-from skyledger.pipeline.gathering import _merge_tables
-from skyledger.pipeline.inputs import InputCopies, InputSequence, InputTable
+from skyledger.pipeline.gathering import gather_tables
+from skyledger.pipeline.inputs import BatchInputs, InputCopies, InputSequence, InputTable, SourceInputs
+from skyledger.pipeline.jobs import PatchBatch
 from skyledger.tables.arrow import get_column_metadata
 
 
@@ -25,12 +26,15 @@ def create_table(unit, column_type="float64"):
 def create_inputs(*values):
     rows = np.arange(len(values))
     column = PackedColumn(bytearray(b"".join(values)), np.cumsum([0, *map(len, values)]), rows)
-    table = InputTable(None, None, np.array(list("gri"))[rows], {"table": column})
+    table = InputTable(None, None, np.array(list("gri"))[rows], {"table": column}, patch=0 * rows)
     return InputSequence(table, rows, InputCopies(), "table")
 
 
 def gather_bands(*tables):
-    return _merge_tables(None, create_inputs(*(encode_rows_as_leaf(table).contents for table in tables)))
+    bands = create_inputs(*(encode_rows_as_leaf(table).contents for table in tables))
+    inputs = BatchInputs([SourceInputs(bands.table, [bands.rows])], np.arange(1))
+    batch = PatchBatch(np.arange(1), np.zeros(1), np.zeros(1), inputs, 7, "lyra", 1, {})
+    return gather_tables(batch)["table"][0]
 
 
 def get_units(table):

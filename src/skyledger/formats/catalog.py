@@ -12,7 +12,12 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyledger.formats.columns import DATA_PAGE_VERSION, convert_to_arrow, convert_to_numpy
-from skyledger.formats.leaf_columns import convert_durations, is_large_table, take_rows, wrap_ra
+from skyledger.formats.leaf_columns import (
+    convert_durations,
+    is_large_table,
+    take_rows,
+    wrap_ra,
+)
 from skyledger.plan.arrays import IntArray
 from skyledger.plan.healpix import compute_cells
 from skyledger.protocol.release import OBJECTS_PER_PATCH
@@ -39,8 +44,15 @@ class Leaf(NamedTuple):
 
 def encode_leaf(table: pa.Table, patch: int, order: int, id_column: str = "object_id") -> Leaf:
     """Encode the rows of `table` that lie inside `patch`. Raises `ValueError` for an invalid table."""
+    return encode_leaf_with_cells(table, patch, order, id_column)[0]
+
+
+def encode_leaf_with_cells(
+    table: pa.Table, patch: int, order: int, id_column: str = "object_id"
+) -> tuple[Leaf, IntArray]:
+    """Also return the `_healpix_29` of each row of `table`."""
     if not table.num_rows:
-        return Leaf(b"", 0, 0)
+        return Leaf(b"", 0, 0), np.empty(0, np.int64)
     names = table.schema.names
     for name in ("ra", "dec"):
         if name not in names:
@@ -49,7 +61,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int, id_column: str = "objec
     table, cells, rows = locate_rows(table, patch, order)
     first_id = int(patch) * OBJECTS_PER_PATCH
     ids = convert_to_arrow(np.arange(first_id, first_id + len(rows)))
-    return build_leaf(convert_durations(table), rows, patch, cells[rows], (id_column, ids))
+    return build_leaf(convert_durations(table), rows, patch, cells[rows], (id_column, ids)), cells
 
 
 def locate_rows(table: pa.Table, patch: int, order: int) -> tuple[pa.Table, IntArray, IntArray]:
@@ -110,16 +122,21 @@ def decode_table(contents: Buffer) -> pa.Table:
     return pq.ParquetFile(pa.BufferReader(contents), pre_buffer=False).read(use_threads=False)
 
 
-def decode_described_table(contents: Buffer) -> pa.Table:
-    """Like `decode_table`, with the field metadata of `read_leaf_schema`."""
-    return pa.Table.from_arrays(decode_table(contents).columns, schema=read_leaf_schema(contents))
+def describe_columns(leaf: pa.Table) -> pa.Table:
+    """Give a result of `decode_table` the field metadata of `read_leaf_schema`."""
+    schema = _describe_fields(leaf.schema, leaf.schema.metadata[COLUMNS_KEY])
+    return pa.Table.from_arrays(leaf.columns, schema=schema)
 
 
 def read_leaf_schema(contents: Buffer) -> pa.Schema:
     """Return the leaf's schema, with the pipeline's units, UCDs and descriptions as field metadata."""
     file = pq.ParquetFile(pa.BufferReader(contents))
-    metadata = msgspec.json.decode(file.metadata.metadata[COLUMNS_KEY])
-    return pa.schema(field.with_metadata(metadata.get(field.name, {})) for field in file.schema_arrow)
+    return _describe_fields(file.schema_arrow, file.metadata.metadata[COLUMNS_KEY])
+
+
+def _describe_fields(schema: pa.Schema, column_metadata: bytes) -> pa.Schema:
+    metadata = msgspec.json.decode(column_metadata)
+    return pa.schema(field.with_metadata(metadata.get(field.name, {})) for field in schema)
 
 
 def format_schema(schema: pa.Schema) -> str:
@@ -170,13 +187,12 @@ def check_distinct_names(names: Iterable[str]) -> None:
 
 def read_degrees(table: pa.Table, name: str) -> NDArray[np.float64]:
     column = table.column(name)
-    if not (pa.types.is_floating(column.type) or pa.types.is_integer(column.type)):
+    is_float64 = pa.types.is_float64(column.type)
+    if not (is_float64 or pa.types.is_floating(column.type) or pa.types.is_integer(column.type)):
         raise ValueError(f"catalog column {name!r} has type {column.type}; expected degrees as numbers")
     if column.null_count:
         raise ValueError(f"catalog column {name!r} has {column.null_count} nulls; expected finite degrees")
-    if not pa.types.is_float64(column.type):
-        column = column.cast(pa.float64())
-    degrees = convert_to_numpy(column, np.float64)
+    degrees = convert_to_numpy(column if is_float64 else column.cast(pa.float64()), np.float64)
     if not np.isfinite(degrees).all():
         row = np.isfinite(degrees).argmin()
         raise ValueError(f"catalog row {row} has {name} = {degrees[row]}; expected finite degrees")
@@ -199,10 +215,15 @@ def has_earlier_encoding(leaf: Buffer) -> bool:
 
 
 def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
-    sink = pa.BufferOutputStream()
+    sink, schema = pa.BufferOutputStream(), table.schema
+    array_bytes = sum(
+        table.column(index).nbytes
+        for index, column_type in enumerate(schema.types)
+        if not pa.types.is_primitive(column_type)
+    )
     with pq.ParquetWriter(
         sink,
-        table.schema,
+        schema,
         use_dictionary=False,
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=[INDEX_COLUMN],
@@ -210,7 +231,6 @@ def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
         store_schema=False,
         write_batch_size=1 if is_large_table(table) else None,  # A page ends only between batches.
     ) as writer:
-        array_bytes = sum(column.nbytes for column in table.columns if not pa.types.is_primitive(column.type))
         group_count = math.ceil(max(table.num_rows / _MAX_GROUP_ROWS, array_bytes / _MAX_GROUP_ARRAY_BYTES))
         writer.write_table(table, row_group_size=math.ceil(table.num_rows / group_count))
         writer.add_key_value_metadata({COLUMNS_KEY: column_metadata})

@@ -29,7 +29,10 @@ def convert_to_arrow(values: NDArray[Any], is_null: NDArray[np.bool_] | None = N
 
 def convert_to_numpy(column: pa.ChunkedArray, dtype: DTypeLike) -> NDArray[Any]:
     """View a non-empty fixed-width column as `dtype`. The values of nulls are undefined."""
-    values = combine_chunks(column)
+    return view_values(combine_chunks(column), dtype)
+
+
+def view_values(values: pa.Array, dtype: DTypeLike) -> NDArray[Any]:
     return np.frombuffer(values.buffers()[1], dtype, len(values), values.offset * values.type.byte_width)
 
 

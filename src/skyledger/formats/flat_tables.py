@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from skyledger.formats.catalog import Leaf, check_distinct_names, encode_rows_as_leaf
-from skyledger.formats.columns import convert_to_arrow, convert_to_numpy, encode_strings, get_null_mask
+from skyledger.formats.columns import build_binary_array, convert_to_arrow, convert_to_numpy, get_null_mask
 from skyledger.formats.leaf_columns import convert_durations, take_rows
 from skyledger.formats.numeric_types import is_numeric
 from skyledger.plan.arrays import BoolArray, FloatArray
@@ -18,10 +18,11 @@ def encode_flat_leaf(table: pa.Table, key: JobKey) -> Leaf:
     """Raises `ValueError` for an invalid table."""
     if not table.num_rows:
         return Leaf(b"", 0, 0)
-    check_distinct_names(table.schema.names)
+    check_distinct_names(names := table.schema.names)
     table = convert_durations(table)
+    own_names = {name.lower(): name for name in names}
     for index, (name, value) in enumerate(key.items()):
-        for own_name in (item for item in table.schema.names if item.lower() == name):
+        if (own_name := own_names.get(name)) is not None:
             _check_key_column(table[own_name], own_name, value)
             table = table.drop_columns(own_name)
         table = table.add_column(index, name, _repeat_value(value, table.num_rows))
@@ -39,6 +40,8 @@ def read_optional_degrees(table: pa.Table, name: str) -> FloatArray:
     if table.schema.get_field_index(name) < 0:
         raise ValueError(f"the table needs one column {name!r}; its columns are {table.schema.names[:20]}")
     column = table[name]
+    if pa.types.is_float64(column.type) and not column.null_count:
+        return convert_to_numpy(column, np.float64)
     if column.null_count == len(column):
         return np.full(len(column), np.nan)
     if not is_numeric(column.type):
@@ -52,7 +55,9 @@ def filter_rows(table: pa.Table, is_selected: BoolArray) -> pa.Table:
 
 def _repeat_value(value: int | str, row_count: int) -> pa.Array:
     if isinstance(value, str):
-        return encode_strings(np.zeros(row_count, np.int32), [value]).cast(pa.string())
+        text = value.encode()
+        offsets = np.arange(row_count + 1) * len(text)
+        return build_binary_array(text * row_count, offsets).cast(pa.string())
     return convert_to_arrow(np.full(row_count, value, np.int64))
 
 

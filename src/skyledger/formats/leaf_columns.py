@@ -16,12 +16,19 @@ MAX_ARRAY_BYTES = (1 << 31) - 2
 _LARGE_TYPES = {pa.binary(): pa.large_binary(), pa.string(): pa.large_string()}
 _VARIABLE_SIZE_TYPE_IDS = {column_type.id for pair in _LARGE_TYPES.items() for column_type in pair}
 _VIEW_TYPES = {pa.binary_view(): pa.large_binary(), pa.string_view(): pa.large_string()}
+# These need no conversion. Testing the id is ten times faster than comparing or hashing the type.
+_PLAIN_TYPE_IDS = frozenset(
+    pa.type_for_alias(alias).id
+    for alias in ("bool", "int8", "int16", "int32", "int64", "float32", "float64", "string")
+)
 _PARQUET_EXTENSIONS = ("arrow.uuid", "arrow.json")
 
 
 def use_portable_types(table: pa.Table) -> pa.Table:
     """Replace float16 and nanoseconds, which Spark cannot read, in each column where no value changes."""
     for index, column_type in enumerate(table.schema.types):
+        if column_type.id in _PLAIN_TYPE_IDS:
+            continue
         if (portable_type := _get_portable_type(column_type)) != column_type:
             with contextlib.suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
                 column = table.column(index).cast(portable_type)
@@ -45,6 +52,8 @@ def _get_portable_type(column_type: pa.DataType) -> pa.DataType:
 def convert_durations(table: pa.Table) -> pa.Table:
     """Turn durations into integers with a unit. Raises `ValueError` for other Arrow-only types."""
     for index, column_type in enumerate(table.schema.types):
+        if column_type.id in _PLAIN_TYPE_IDS:
+            continue
         if (plain_type := _VIEW_TYPES.get(column_type)) is not None:  # Arrow cannot select rows of these.
             table = table.set_column(
                 index, table.field(index).with_type(plain_type), table.column(index).cast(plain_type)

@@ -11,13 +11,17 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import DTypeLike, NDArray
 
-from skyledger.formats.columns import convert_to_numpy, get_null_mask
+from skyledger.formats.columns import combine_chunks, get_null_mask, view_values
 
 MAX_EXACT_INTEGER = 1 << 53  # float64 has every integer up to this magnitude.
 
 _PROMOTED_TYPES = (pa.int16(), pa.int32(), pa.int64(), pa.float32(), pa.float64())
 _NANOSECONDS = {"D": 86_400 * 10**9, "s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _MAX_DECIMAL_DIGITS = 38
+_NEVER_LARGE_TYPE_IDS = frozenset(
+    pa.type_for_alias(alias).id
+    for alias in ("bool", "int8", "int16", "int32", "float32", "float64", "string")
+)
 
 
 def is_numeric(column_type: pa.DataType) -> bool:
@@ -104,11 +108,19 @@ def _get_tick(time_type: pa.DataType) -> int:
 
 def list_large_integer_columns(table: pa.Table) -> tuple[str, ...]:
     """Return the columns for which `has_large_integer` holds."""
+    schema = table.schema
     return tuple(
-        name
-        for name, column in zip(table.schema.names, table.columns, strict=True)
-        if any(map(has_large_integer, column.chunks))
+        schema.field(index).name
+        for index, column_type in enumerate(schema.types)
+        if column_type.id not in _NEVER_LARGE_TYPE_IDS and _has_large_column(table.column(index))
     )
+
+
+def _has_large_column(column: pa.ChunkedArray) -> bool:
+    """A gathered table has a chunk for each image, and each call of numpy costs as much as 1,000 rows."""
+    if column.num_chunks and pa.types.is_primitive(column.type):
+        return _has_large_item(combine_chunks(column))
+    return any(map(has_large_integer, column.chunks))
 
 
 def has_large_integer(values: pa.Array) -> bool:
@@ -154,8 +166,8 @@ def _read_numbers(items: pa.Array, dtype: DTypeLike) -> NDArray[Any]:
     """Return the values that are not null."""
     if items.null_count == len(items):
         return np.empty(0, dtype)
-    column = pa.chunked_array([items])
-    return convert_to_numpy(column, dtype)[~get_null_mask(column)]
+    values = view_values(items, dtype)
+    return values[~get_null_mask(pa.chunked_array([items]))] if items.null_count else values
 
 
 def _iterate_items(values: pa.Array) -> Iterator[pa.Array]:

@@ -45,7 +45,8 @@ def encode_sample(cells: IntArray, patch: int, order: int) -> bytes:
     if len(dropped) > MAX_SAMPLED_ROWS:
         dropped = _select_dropped_rows(np.sort(dropped), patch, order)
     sample = np.sort(np.concatenate([np.sort(border)[:MAX_SAMPLED_ROWS], dropped]))
-    steps = np.diff(sample, prepend=0).astype("<i8")
+    steps = sample.astype("<i8")
+    steps[1:] -= sample[:-1]
     return zlib.compress(steps.view(np.uint8).reshape(-1, 8).T.tobytes(), 1)  # High bytes are mostly zeros.
 
 

@@ -19,7 +19,7 @@ from skyledger.formats.catalog import (
     Leaf,
     build_leaf,
     compute_row_cells,
-    encode_leaf,
+    encode_leaf_with_cells,
     locate_rows,
     validate_column_names,
 )
@@ -56,7 +56,7 @@ class TableLeaves(NamedTuple):
     leaf: Leaf
     located_rows: pa.Table  # Including those outside the patch. Of a dependent table, all rows.
     unlocated_rows: pa.Table
-    own_cells: IntArray | None = None  # Of a dependent table's rows that are located by their own position.
+    own_cells: IntArray | None = None  # Of the rows that are located by their own position.
 
 
 def index_returned_objects(catalog: pa.Table, patch: int, order: int) -> Objects:
@@ -106,7 +106,8 @@ def encode_table_leaves(
     if objects:
         return _encode_dependent_table(table, objects, patch, order, allows_unlocated)
     located, unlocated = split_unlocated_rows(table) if allows_unlocated else (table, table[:0])
-    return TableLeaves(encode_leaf(located, patch, order, ROW_ID_COLUMN), located, unlocated)
+    leaf, cells = encode_leaf_with_cells(located, patch, order, ROW_ID_COLUMN)
+    return TableLeaves(leaf, located, unlocated, cells)
 
 
 def split_unlocated_rows(table: pa.Table) -> tuple[pa.Table, pa.Table]:

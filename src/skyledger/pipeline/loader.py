@@ -174,7 +174,7 @@ def load_command(name: str, config: StageSpec, directory: Path | None) -> Stage:
 def format_setting(name: str, config: StageSpec) -> str:
     if config.command is not None:
         return f"pipeline.{name}.command = {json.dumps(config.command)}"
-    key = "batch_function" if config.is_batch else "function"
+    key = "batch_function" if config.batch_function else "function"
     return f"pipeline.{name}.{key} = {getattr(config, key)!r}"
 
 

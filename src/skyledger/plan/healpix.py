@@ -17,6 +17,7 @@ NO_CELL = -1
 MAX_CELL_RADIUS = 1.05  # From a cell's centre to its farthest corner, in cell sides.
 POLAR_CAP_Z = 2 / 3  # The sine of the latitude at which the polar caps begin.
 
+_TABLE_BITS = 15
 _BIT_MASKS = (
     0x5555555555555555,
     0x3333333333333333,
@@ -88,12 +89,17 @@ def compute_cells(ra: ArrayLike, dec: ArrayLike, order: int) -> NDArray[np.int64
         east = np.where(is_polar, east * scale, east)
         north = np.where(is_polar, np.copysign(1 - scale / 2, latitude), north)
     # Coordinates in the 2 x 2 faces that meet on the equator at that meridian.
-    x = np.clip(np.floor((north + east) * side), -side, side - 1).astype(np.int64)
-    y = np.clip(np.floor((north - east) * side), -side, side - 1).astype(np.int64)
+    x = np.minimum(np.maximum(np.floor((north + east) * side), -side), side - 1).astype(np.int64)
+    y = np.minimum(np.maximum(np.floor((north - east) * side), -side), side - 1).astype(np.int64)
     x_sign, y_sign = x >> 63, y >> 63
     is_eastern_face = x_sign > y_sign
     face = ((quadrant.astype(np.int64) + is_eastern_face) & 3) - 4 * (x_sign + y_sign)
-    return encode_cells(face, x & (side - 1), y & (side - 1), order)
+    cells: NDArray[np.int64] = face << 2 * order
+    for shift in range(0, order, _TABLE_BITS):
+        mask = (1 << min(_TABLE_BITS, order - shift)) - 1
+        bits = _SPREAD_TABLE.take(x >> shift & mask) | _SPREAD_TABLE.take(y >> shift & mask) << 1
+        cells |= bits << 2 * shift
+    return cells
 
 
 def compute_centers(cells: ArrayLike, order: int) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
@@ -148,3 +154,7 @@ def _compact_bits(values: IntArray, bit_count: int) -> IntArray:
         bits |= bits >> (1 << step)
         bits &= _BIT_MASKS[step + 1]
     return bits
+
+
+# A lookup takes fewer numpy calls than `_spread_bits`, and calls are the whole cost of a job's few rows.
+_SPREAD_TABLE = _spread_bits(np.arange(1 << _TABLE_BITS), _TABLE_BITS)

@@ -117,7 +117,8 @@ class StageSpec(StoredMap, frozen=True):
 
     @property
     def is_batch(self) -> bool:
-        return self.batch_function is not None
+        """A gathering stage is stored with a `function`, which is part of the pipeline's version."""
+        return self.batch_function is not None or self.is_gathering
 
     @property
     def module_name(self) -> str:

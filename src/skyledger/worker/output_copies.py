@@ -39,5 +39,13 @@ def _copy_column(column: Any) -> Any:
 
 def _copy_value(value: Any) -> Any:
     if isinstance(value, pa.Table):  # A table's columns may be views of mutable numpy arrays.
-        return pa.table(list(map(_copy_column, value.columns)), schema=value.schema)
+        return _copy_table(value)
     return bytes(value) if isinstance(value, _MUTABLE_BUFFERS) else value
+
+
+def _copy_table(table: pa.Table) -> pa.Table:
+    columns = table.columns
+    if table.num_rows and all(column.num_chunks == 1 for column in columns):
+        # One call copies all columns. Without the empty chunk, it would return them as they are.
+        return pa.concat_tables([table, table.slice(0, 0)]).combine_chunks()
+    return pa.table(list(map(_copy_column, columns)), schema=table.schema)

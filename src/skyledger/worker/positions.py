@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
-from skyledger.formats.catalog import Leaf, compute_row_cells, read_degrees
+from skyledger.formats.catalog import Leaf, read_degrees
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.formats.position_samples import encode_sample
 from skyledger.formats.rows_header import PositionFault, TableSummary
@@ -29,16 +29,15 @@ def summarize_table(
 ) -> TableSummary:
     """`cone` contains the patch's images. It is None if the table is not trimmed by its own positions.
 
-    `own_cells` are then the `_healpix_29` of any rows that are, because they name no object.
+    `own_cells` are the `_healpix_29` of the rows that are: of a dependent table, those that name no object.
     """
     large_columns = list_large_integer_columns(table) if leaf.row_count else ()
+    sample = b"" if own_cells is None else encode_sample(own_cells, patch, order)
     if cone is None or not table.num_rows:
-        sample = b"" if own_cells is None else encode_sample(own_cells, patch, order)
         return TableSummary(
             leaf.dropped_row_count, large_integer_columns=large_columns, position_sample=sample
         )
     fault = PositionFault.NONE if leaf.row_count else find_position_fault(table, *cone)
-    sample = encode_sample(compute_row_cells(table)[1], patch, order)
     return TableSummary(leaf.dropped_row_count, hash_positions(table), fault, large_columns, sample)
 
 

@@ -12,6 +12,7 @@ from functools import partial
 from typing import NamedTuple, Protocol
 
 from skyledger.pipeline.columns import InputUnavailableError
+from skyledger.pipeline.gathering import count_call_jobs
 from skyledger.pipeline.loader import Pipeline
 from skyledger.protocol.resources import NO_RESOURCES, Resources, WorkerCapacity, count_job_slots
 from skyledger.software.records import Record
@@ -270,6 +271,8 @@ class SlotPool:
         config, job_seconds = group.stage.config, self._last_job_seconds[group.batch.stage_name]
         slot_count = self._context.count_concurrent_jobs(group.lease.grant.resources)
         slot_count = min(slot_count, self.slot_quota or slot_count)
+        if config.is_gathering:
+            return count_call_jobs(group.batch.inputs.sources, group.indexes)
         if config.is_batch:
             return max(1, group.initial_job_count // slot_count)
         shares_process = config.shares_module_state or config.in_worker or group.can_share_process

@@ -13,7 +13,7 @@ from skyledger.formats.catalog import (
     INDEX_ORDER,
     Leaf,
     compute_row_cells,
-    encode_leaf,
+    encode_leaf_with_cells,
     validate_column_names,
 )
 from skyledger.formats.flat_tables import JobKey, encode_flat_leaf
@@ -31,6 +31,7 @@ from skyledger.formats.table_leaves import (
 )
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.pipeline.jobs import Batch, ImageBatch, PatchBatch
+from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import REFERENCE_COLUMN, UNLOCATED_SUFFIX, StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, check_value_size
@@ -41,6 +42,9 @@ from skyledger.worker.processes.output_memory import MIN_CHECKED_BYTES
 class EncodedTable(NamedTuple):
     leaf: Leaf
     summary: TableSummary
+
+
+_EMPTY_TABLE = EncodedTable(Leaf(b"", 0, 0), TableSummary(position_sample=b""))
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,9 +95,10 @@ class TableEncoder:
             encode_table_leaves(table, objects, patch, order, allows_unlocated=True)
             return self._encode_flat_table(table), table[:0]
         allows_unlocated = self._allows_unlocated(name)
+        own_cells: IntArray | None
         if name == CATALOG_OUTPUT:
             table, unlocated_rows = split_unlocated_objects(table) if allows_unlocated else (table, table[:0])
-            leaf, own_cells = encode_leaf(table, patch, order), None
+            leaf, own_cells = encode_leaf_with_cells(table, patch, order)
         else:
             leaf, table, unlocated_rows, own_cells = encode_table_leaves(
                 table, objects, patch, order, allows_unlocated=allows_unlocated
@@ -127,7 +132,8 @@ class TableEncoder:
     def _check_image_positions(self, batch: ImageBatch, table: pa.Table) -> None:
         assert batch.reading_patches is not None
         patches = compute_row_cells(table)[1] >> 2 * (INDEX_ORDER - batch.patch_order)
-        if len(rows := np.flatnonzero(~np.isin(patches, batch.reading_patches[self.index]))):
+        allowed = np.array(batch.reading_patches[self.index])  # Ascending, so faster than with `np.isin`.
+        if len(rows := np.flatnonzero(allowed.take(allowed.searchsorted(patches), mode="clip") != patches)):
             ra, dec = (table[name][int(rows[0])].as_py() for name in ("ra", "dec"))
             raise ValueError(
                 f"{len(rows):,} of {len(table):,} rows lie in patches that do not read this image, such as "
@@ -137,6 +143,8 @@ class TableEncoder:
             )
 
     def _encode_flat_table(self, table: pa.Table) -> EncodedTable:
+        if not table.num_rows:
+            return _EMPTY_TABLE
         leaf = encode_flat_leaf(table, self._get_key())
         return EncodedTable(leaf, summarize_table(table, leaf, 0, 0, None))
 

@@ -8,6 +8,7 @@ import weakref
 from collections import defaultdict
 from contextlib import AbstractAsyncContextManager, nullcontext
 
+from skyledger.system.process import count_cores
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.processes.functions import FunctionProcess, ProcessContext, ProcessKey
 
@@ -20,6 +21,7 @@ MAX_BISECTING_PROCESSES = 32
 class FunctionPool:
     def __init__(self, context: ProcessContext, *, shares_processes: bool, max_unshared_calls: int) -> None:
         self._unshared_limit = asyncio.Semaphore(max_unshared_calls)
+        self._gathering_limit = asyncio.Semaphore(count_cores())  # Its calls only compute.
         self._shares_processes = shares_processes
         self._unshared_stages: set[tuple[str, str]] = set()  # By pipeline version and stage name.
         self._announced_stages: set[tuple[str, str]] = set()
@@ -32,7 +34,9 @@ class FunctionPool:
         self._bisection_limit = asyncio.Semaphore(MAX_BISECTING_PROCESSES)
 
     def get_call_limit(self, group: JobGroup) -> AbstractAsyncContextManager[None]:
-        """An async stage that does not share may have more slots than the worker has memory for children."""
+        """A stage that does not share may have more slots than the worker has memory for children."""
+        if group.stage.config.is_gathering:
+            return self._gathering_limit
         if not group.is_cooperative or self._can_share(group):
             return nullcontext()
         stage_id = group.pipeline.spec.version, group.batch.stage_name
