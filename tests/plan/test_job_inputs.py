@@ -141,3 +141,15 @@ def test_edges_are_local_only_inside_a_phase():
         assert all(graph.get_phase(item) < graph.get_phase(block) for item in graph.barrier_inputs[block])
         assert all(block in graph.readers[item] for item in graph.inputs[block])
         assert graph.all_inputs[block] == sorted(graph.inputs[block] + graph.barrier_inputs[block])
+
+
+@pytest.mark.parametrize("survey", [SMALL_SURVEY, FULL_CAMERA_SURVEY], ids=["small", "full_camera"])
+def test_exposure_blocks_have_the_same_inputs_together_as_alone(survey):
+    plan = build_stage_plan(survey=survey)
+    blocks, joint, single = plan.graph.stage_blocks["summarize"][1:], PlanExpander(plan), PlanExpander(plan)
+    assert len(blocks) > 1
+    joint.cache_exposure_inputs(blocks, "calibrate")
+    for block in blocks:
+        actual, expected = (expander.expand_inputs(block, "calibrate") for expander in (joint, single))
+        for name in ("block", "job", "offsets", "rows"):
+            assert np.array_equal(getattr(actual, name), getattr(expected, name))

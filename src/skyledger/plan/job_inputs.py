@@ -4,7 +4,7 @@ A job reads those that share its exposure, overlap it on the sky and have its ba
 have those. A survey job reads all, and all read it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import TYPE_CHECKING
@@ -73,7 +73,7 @@ def compute_job_inputs(expander: "PlanExpander", block: int, source: str) -> Job
     if reader.has_patch and dimension is Dimension.DETECTOR:
         return _list_image_inputs(expander, block, source)
     if reader is Dimension.EXPOSURE and dimension is Dimension.DETECTOR:
-        return _list_exposure_inputs(expander, block, source)
+        return compute_exposure_inputs(expander, [block], source)[0]
     job_count, sources = graph.job_counts[block], _list_source_jobs(expander, block, source)
     if Dimension.SURVEY in (reader, dimension):
         offsets = np.arange(job_count + 1) * len(sources.job)
@@ -133,13 +133,21 @@ def list_exposure_images(
     return JobKeys(len(positions), rows[positions], detectors), offsets
 
 
-def _list_exposure_inputs(expander: "PlanExpander", block: int, source: str) -> JobInputs:
+def compute_exposure_inputs(expander: "PlanExpander", blocks: Sequence[int], source: str) -> list[JobInputs]:
+    """Return the inputs of exposure `blocks` from a detector stage, projecting each nearby image once."""
     plan, graph = expander.plan, expander.plan.graph
-    rows = np.flatnonzero(plan.exposure_blocks == graph.get_offset(block)).astype(np.int32)
-    blocks, jobs = locate_exposure_images(plan, rows, graph.list_source_blocks(block, graph.stages[0].name))
-    blocks += graph.stage_blocks[source].start - graph.shard_count
-    keys, offsets = list_exposure_images(expander, block, np.arange(graph.job_counts[block]))
-    return JobInputs(blocks, jobs, keys, offsets, np.arange(len(jobs), dtype=np.int32))
+    rows = np.flatnonzero(np.isin(plan.exposure_blocks, list(map(graph.get_offset, blocks)))).astype(np.int32)
+    candidates = {item for block in blocks for item in graph.list_source_blocks(block, graph.stages[0].name)}
+    source_blocks, jobs = locate_exposure_images(plan, rows, sorted(candidates))
+    source_blocks += graph.stage_blocks[source].start - graph.shard_count
+    readers = plan.exposure_blocks[rows][plan.exposures.list_images(rows, plan.camera.detector_count)[0]]
+    inputs = []
+    for block in blocks:
+        is_read = readers == graph.get_offset(block)
+        keys, offsets = list_exposure_images(expander, block, np.arange(graph.job_counts[block]))
+        indexes = np.arange(len(keys), dtype=np.int32)
+        inputs.append(JobInputs(source_blocks[is_read], jobs[is_read], keys, offsets, indexes))
+    return inputs
 
 
 def _list_image_inputs(expander: "PlanExpander", block: int, source: str) -> JobInputs:

@@ -9,7 +9,8 @@ from skyledger.formats.row_groups import get_footer_size
 from skyledger.protocol.files import FileRef
 from skyledger.store.client import StoreClient
 
-FIRST_READ_BYTES = 256 << 10  # The whole of most patch manifests, and the footer of most others.
+FIRST_READ_BYTES = 256 << 10  # The whole of most patch manifests.
+FOOTER_READ_BYTES = 32 << 10  # Of a larger manifest. Enough for about 300 packs and inputs.
 
 
 class SparseCopy:
@@ -24,7 +25,8 @@ class SparseCopy:
 
     async def open_manifest(self) -> Manifest:
         """Load the footer. The result can read only what `load_ranges` has loaded by then."""
-        await self._load_suffix(FIRST_READ_BYTES)
+        is_small = self._file.size <= FIRST_READ_BYTES
+        await self._load_suffix(FIRST_READ_BYTES if is_small else min(FIRST_READ_BYTES, FOOTER_READ_BYTES))
         await self._load_suffix(get_footer_size(self._contents))
         return await asyncio.to_thread(Manifest, self._contents)
 

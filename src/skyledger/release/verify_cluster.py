@@ -94,8 +94,9 @@ async def verify_stored_release(
     def build_task(shard: int) -> StoreTask[AuditRequest]:
         audit = auditor.describe_shard(shard)
         request = AuditRequest(audit, spec.plan, [blocks[block] for block in audit.blocks])
-        counted_block = next(block for block, item in audit.blocks.items() if item.is_counted)
-        return StoreTask(request, blocks[counted_block], _estimate_cost(request.blocks))
+        counted_blocks = (blocks[block] for block, item in audit.blocks.items() if item.is_counted)
+        largest_block = max(counted_blocks, key=lambda accepted: _estimate_cost([accepted]))
+        return StoreTask(request, largest_block, _estimate_cost(request.blocks))
 
     progress.shard_count = sum(map(plan.graph.is_shard, blocks))
     try:

@@ -18,7 +18,15 @@ from skyledger.protocol.release import AuditResult, ShardAudit, StageTotal
 from skyledger.release.environments import list_use_totals
 from skyledger.release.verification.comparison import check_column, check_value
 from skyledger.release.verification.job_keys import hash_block_keys
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.stages import Stage
+
+
+def list_digest_columns(pipeline: PipelineSpec, stage: Stage) -> list[str]:
+    """Return the columns that `add_digests` needs: the outputs read of `stage`, or of a repetition."""
+    instances = (item for item in pipeline.stage_table if stage.name in (item.name, item.repeats))
+    names = dict.fromkeys(name for item in instances for name in pipeline.list_read_outputs(item))
+    return [f"{name}_sha256" for name in names]
 
 
 class ManifestAuditor:
@@ -28,13 +36,6 @@ class ManifestAuditor:
         self._audit = audit
         self._result = result
         self._outputs: dict[int, OutputLocations] = {}  # By block. They have only digests and exclusions.
-
-    def list_digest_columns(self, block: int) -> list[str]:
-        """Return the columns that `add_digests` needs: the outputs read of its stage, or of a repetition."""
-        pipeline, stage = self._plan.pipeline, self._plan.graph.get_stage(block)
-        instances = (item for item in pipeline.stage_table if stage.name in (item.name, item.repeats))
-        names = dict.fromkeys(name for item in instances for name in pipeline.list_read_outputs(item))
-        return [f"{name}_sha256" for name in names]
 
     def add_digests(self, block: int, table: pa.Table) -> None:
         unused = np.empty(0, np.int64)
@@ -49,8 +50,8 @@ class ManifestAuditor:
     def check_manifest(self, block: int, manifest: Manifest) -> None:
         """Check and count the jobs, once its inputs are added. Raises `ValueError` for a discrepancy."""
         self._check_header(block, manifest)
-        self._check_jobs(block, self._plan.graph.get_stage(block), manifest)
-        if names := self.list_digest_columns(block):
+        self._check_jobs(block, stage := self._plan.graph.get_stage(block), manifest)
+        if names := list_digest_columns(self._plan.pipeline, stage):
             self.add_digests(block, manifest.read_columns(names))
 
     def _check_jobs(self, block: int, stage: Stage, manifest: Manifest) -> None:

@@ -2,7 +2,7 @@
 
 import hashlib
 import re
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Mapping
 from itertools import chain
 from typing import TypeVar
@@ -10,7 +10,6 @@ from typing import TypeVar
 import msgspec
 
 from skyledger.formats.catalog import CATALOG_OUTPUT
-from skyledger.plan.graph import BlockGraph
 from skyledger.plan.plan import Plan
 from skyledger.protocol.release import AuditResult, ExpectedBlock, ShardAudit
 from skyledger.protocol.software import SoftwareUse
@@ -28,6 +27,7 @@ from skyledger.release.layout import ReleaseSummary
 from skyledger.release.leaf_index import merge_leaf_records
 from skyledger.release.operations import Operations, check_operations, list_valid_versions
 from skyledger.release.ownership import Ownership, check_history
+from skyledger.release.verification.assignment import assign_blocks
 from skyledger.release.verification.comparison import VerificationError, raise_problems
 from skyledger.release.verification.job_keys import HASH_MODULUS, describe_stage_keys
 from skyledger.release.verification.software import check_software_report
@@ -66,7 +66,7 @@ class ReleaseAuditor:
             blocks = decode_document(layout.CANDIDATE_PATH, contents, layout.CandidateExtent).list_blocks(
                 graph
             )
-        self._shard_blocks = _assign_blocks(graph, blocks)
+        self._shard_blocks = assign_blocks(plan, blocks)
         self.shards = sorted(self._shard_blocks)
         self.manifest_paths = {
             block: layout.format_manifest_path(block, graph.get_stage(block)) for block in blocks
@@ -210,15 +210,6 @@ class ReleaseAuditor:
         }
         expected = {path: hashlib.sha256(contents).digest() for path, contents in files.items()}
         return compare_checksums({path: self._checksums[path] for path in files}, expected, "the provenance")
-
-
-def _assign_blocks(graph: BlockGraph, blocks: list[int]) -> dict[int, list[int]]:
-    """Divide `blocks` among shards at their position, which then share most manifests and expansions."""
-    shards, shard_blocks = set(filter(graph.is_shard, blocks)), defaultdict(list)
-    for block in blocks:
-        positions = graph.get_shards(block) or blocks[:1]
-        shard_blocks[next(filter(shards.__contains__, positions), positions[0])].append(block)
-    return shard_blocks
 
 
 def parse_root_digest(text: str | None) -> str | None:

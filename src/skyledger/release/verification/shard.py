@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 import msgspec
 import pyarrow as pa
@@ -25,19 +25,44 @@ from skyledger.release.leaf_index import list_leaves
 from skyledger.release.sources import ReleaseSource
 from skyledger.release.verification.comparison import PARSE_ERRORS, check_value
 from skyledger.release.verification.leaves import check_leaf
-from skyledger.release.verification.manifests import ManifestAuditor
-from skyledger.specs.stages import Stage
+from skyledger.release.verification.manifests import ManifestAuditor, list_digest_columns
+from skyledger.specs.stages import Dimension, Stage
 from skyledger.store.concurrency import split_batches
-from skyledger.system.concurrency import process_items
+from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 MAX_SHARD_PROBLEMS = 20
-MAX_CONCURRENT_READS = 3
+MAX_CONCURRENT_BLOCKS = 32  # Each holds its manifest in memory.
+MAX_CONCURRENT_COLUMN_READS = 64
+MAX_CONCURRENT_READS = 8  # Of published outputs, up to BATCH_BYTES each.
 
 
 async def verify_shard(source: ReleaseSource, expander: PlanExpander, audit: ShardAudit) -> AuditResult:
     """Raises `RpcError` if a file is unreachable. A file that no store has is one of the problems."""
     return await _ShardAuditor(source, expander, audit).check_files()
+
+
+class _SkippedError(Exception):
+    """A check depends on a step that has failed, and that step reports the cause."""
+
+
+class _Step:
+    def __init__(self) -> None:
+        self._ended = asyncio.Event()
+        self._has_succeeded = False
+
+    @contextlib.contextmanager
+    def run_step(self) -> Iterator[None]:
+        try:
+            yield
+            self._has_succeeded = True
+        finally:
+            self._ended.set()
+
+    async def wait_for_success(self) -> None:
+        await self._ended.wait()
+        if not self._has_succeeded:
+            raise _SkippedError
 
 
 class _ShardAuditor:
@@ -51,18 +76,35 @@ class _ShardAuditor:
         self._result = AuditResult()
         self._result_lock = asyncio.Lock()
         self._manifests = ManifestAuditor(expander, audit, self._result)
+        self._expanded = _Step()
+        self._digests_added = {block: _Step() for block in audit.blocks}
+        self._output_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
     async def check_files(self) -> AuditResult:
-        shard, result = self._audit.shard, self._result
-        with self._record_problem(self._format_manifest_path(shard)):
+        """All stages read at once, because each read may take a round trip to another site."""
+        # In the order of the stages, so that a block that waits for its inputs holds no slot that they need.
+        blocks = sorted(self._audit.blocks, key=lambda block: self._graph.get_stage(block).index)
+        counted_blocks = [block for block in blocks if self._audit.blocks[block].is_counted]
+        input_blocks = [block for block in blocks if not self._audit.blocks[block].is_counted]
+        await gather_results(
+            [
+                process_items(self._read_digests, input_blocks, MAX_CONCURRENT_COLUMN_READS),
+                process_items(self._check_block, counted_blocks, MAX_CONCURRENT_BLOCKS),
+                self._expand_blocks(counted_blocks),
+            ]
+        )
+        self._result.problems = sorted(self._result.problems)[:MAX_SHARD_PROBLEMS]
+        return self._result
+
+    async def _expand_blocks(self, blocks: list[int]) -> None:
+        with self._record_problem(self._format_manifest_path(self._audit.shard)), self._expanded.run_step():
             # First, because one pass over the shard also expands all its image blocks.
-            await asyncio.to_thread(self._expander.expand_shard, shard)
-        for blocks in self._graph.stage_blocks.values():
-            if not result.problems:
-                selected = [block for block in self._audit.blocks if block in blocks]
-                await process_items(self._check_block, selected, MAX_CONCURRENT_READS)
-        result.problems = sorted(result.problems)[:MAX_SHARD_PROBLEMS]
-        return result
+            await asyncio.to_thread(self._expander.expand_shard, self._audit.shard)
+            for stage, stage_blocks in groupby(blocks, self._graph.get_stage):
+                group = list(stage_blocks)
+                for source in stage.sources if stage.dimension is Dimension.EXPOSURE else ():
+                    if self._graph.stages_by_name[source].dimension is Dimension.DETECTOR:
+                        await asyncio.to_thread(self._expander.cache_exposure_inputs, group, source)
 
     def _format_manifest_path(self, block: int) -> str:
         return layout.format_manifest_path(block, self._graph.get_stage(block))
@@ -87,15 +129,22 @@ class _ShardAuditor:
         self._result.read_bytes += len(contents)
         return await asyncio.to_thread(Manifest, contents)
 
+    async def _read_digests(self, block: int) -> None:
+        """Another task checks `block`."""
+        names = list_digest_columns(self._expander.plan.pipeline, self._graph.get_stage(block))
+        with self._record_problem(self._format_manifest_path(block)), self._digests_added[block].run_step():
+            table = await self._source.read_columns(block, names)
+            self._result.read_bytes += table.nbytes
+            await self._run_check(self._manifests.add_digests, block, table)
+
     async def _check_block(self, block: int) -> None:
-        with self._record_problem(self._format_manifest_path(block)):
-            if not self._audit.blocks[block].is_counted:  # An exposure's images are in a dozen shards.
-                table = await self._source.read_columns(block, self._manifests.list_digest_columns(block))
-                self._result.read_bytes += table.nbytes
-                await self._run_check(self._manifests.add_digests, block, table)
-                return
-            manifest, stage = await self._read_manifest(block), self._graph.get_stage(block)
-            await self._run_check(self._manifests.check_manifest, block, manifest)
+        stage, inputs = self._graph.get_stage(block), self._graph.all_inputs[block]
+        with self._record_problem(self._format_manifest_path(block)), contextlib.suppress(_SkippedError):
+            with self._digests_added[block].run_step():
+                manifest = await self._read_manifest(block)
+                for step in (self._expanded, *map(self._digests_added.__getitem__, inputs)):
+                    await step.wait_for_success()
+                await self._run_check(self._manifests.check_manifest, block, manifest)
             if self._settings.has_published_outputs(stage):
                 await self._check_outputs(block, stage, manifest)
 
@@ -111,19 +160,26 @@ class _ShardAuditor:
         batches = split_batches(outputs, BATCH_BYTES, lambda output: output.size)
 
         async def check_batch(batch: list[PublishedOutput]) -> None:
-            values = await self._source.read_outputs(block, batch)
-            await self._run_check(self._check_values, batch, values, row_counts)
+            async with self._output_slots:
+                values = await self._source.read_outputs(block, batch)
+                await self._run_check(self._check_values, batch, values, row_counts)
 
         await process_items(check_batch, batches, MAX_CONCURRENT_READS)
         for part in split_archives(manifest, stage, self._settings):
-            contents = await self._source.read_archive_part(block, part)
-            self._result.read_bytes += len(contents)
-            if part.name in row_counts:
-                await self._run_check(self._check_flat_leaves, part, contents, row_counts[part.name])
+            await self._check_archive_part(block, part, row_counts)
         for name, counts in row_counts.items():
             noun = "job" if name in self._settings.flat_tables else "patch"
             for key, row_count in counts.items():
                 check_value(f"{name}_row_count of {noun} {key}, which has no leaf,", row_count, 0)
+
+    async def _check_archive_part(
+        self, block: int, part: ArchivePart, row_counts: dict[str, dict[int, int]]
+    ) -> None:
+        async with self._output_slots:
+            contents = await self._source.read_archive_part(block, part)
+            self._result.read_bytes += len(contents)
+            if part.name in row_counts:
+                await self._run_check(self._check_flat_leaves, part, contents, row_counts[part.name])
 
     def _check_values(
         self, outputs: list[PublishedOutput], values: list[Buffer], row_counts: dict[str, dict[int, int]]
