@@ -50,6 +50,17 @@ async def test_copy_whose_reread_fails_is_not_held():
 
 
 @simulate_test
+async def test_rereads_of_files_that_the_site_lacks_share_their_searches():
+    cluster = await start_cluster(store_count=12)
+    files = [(await cluster.put_file(1000 + index))[0] for index in range(100)]
+    calls = []
+    cluster.fabric.observers.append(calls.append)
+    options = FetchOptions(("lyra",), Purpose.CHECKPOINT, rereads_copy=True)
+    assert await cluster.ensure_replicas("westhaven", files, options) == [HELD] * len(files)
+    assert sum(event.method is CHECK_FILES for event in calls) < 2 * len(files)
+
+
+@simulate_test
 async def test_repair_notices_deleted_copies_and_finds_the_last_one():
     cluster = await start_cluster(sites=["lyra"], store_count=10)
     ranking = cluster.rank_stores(make_file(1)[0])

@@ -66,6 +66,9 @@ class Locator:
         )
         return {site: result for site, [result] in zip(sites, results, strict=True)}
 
+    async def search_own_site(self, files: Sequence[FileRef]) -> list[SearchResult]:
+        return await self._searches[self._peers.site, CHECK_FILES.name].submit_items(files)
+
     async def confirm_loss(self, file: FileRef, search: dict[str, SearchResult]) -> bool:
         """Return whether there was an instant at which no store of the searched sites had `file`.
 

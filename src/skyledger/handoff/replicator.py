@@ -148,7 +148,8 @@ class Replicator:
 
     async def _reread_files(self, files: list[FileRef]) -> set[FileRef]:
         """Return the files whose read failed. A read quarantines each corrupt copy that it meets."""
-        unread_files = set()
+        other_files = await self._reread_own_copies(files)
+        unread_files = await self._find_absent_files(other_files)
 
         async def reread_file(file: FileRef) -> None:
             try:
@@ -159,8 +160,16 @@ class Replicator:
                     raise
                 unread_files.add(file)
 
-        await process_items(reread_file, await self._reread_own_copies(files), MAX_CONCURRENT_REREADS)
+        present_files = [file for file in other_files if file not in unread_files]
+        await process_items(reread_file, present_files, MAX_CONCURRENT_REREADS)
         return unread_files
+
+    async def _find_absent_files(self, files: list[FileRef]) -> set[FileRef]:
+        """Concurrent calls share their searches. A failing read would ask every store about its one file."""
+        holders = await self._locator.find_likely_holders(files, 1)
+        unlocated_files = [file for file, stores in zip(files, holders, strict=True) if not stores]
+        results = await self._locator.search_own_site(unlocated_files) if unlocated_files else []
+        return {file for file, result in zip(unlocated_files, results, strict=True) if not result.holders}
 
     async def _reread_own_copies(self, files: list[FileRef]) -> list[FileRef]:
         """Return the files that this store cannot read whole. It is the first choice for most of `files`."""
