@@ -24,6 +24,7 @@ from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.peers import Peers
 from skyledger.registry.leader.queries import QueryHandler, collect_records
 from skyledger.registry.leader.replication import BlockReplicator, describe_block_files, describe_loss
+from skyledger.registry.repair_shares import rank_repair_sites
 from skyledger.registry.validation import validate_submission
 from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import gather_pair, process_items
@@ -201,10 +202,11 @@ class Publisher:
         self, campaign: SiteCampaign, documents: list[FileRef], *, with_blocks: bool
     ) -> AvailabilityBySite:
         """Ask two reachable sites for each block, its holders first, and then one more while that fails."""
-        sites, documents = self._list_reachable_sites(), list(dict.fromkeys(documents))
+        sites, documents = tuple(self._list_reachable_sites()), list(dict.fromkeys(documents))
         availability: AvailabilityBySite = defaultdict(dict)
+        # A site that lacks a block fetches it. If repair chooses the same site, both share one transfer.
         candidates = [
-            (record.seal, sorted(sites, key=record.holders.__contains__, reverse=True))
+            (record.seal, rank_repair_sites(sites, record.holders, record.block))
             for record in campaign.ledger.records.values()
             if with_blocks and record.seal
         ]
