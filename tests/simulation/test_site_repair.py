@@ -1,0 +1,59 @@
+"""Repair and publication after the loss of one of four sites."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from skyledger.protocol.storage import Purpose
+from skyledger.protocol.store import ENSURE_BLOCK_REPLICAS
+from skyledger.release.waiting import publish_when_complete
+from tests.simulation.scripting import simulate_cluster
+from tests.simulation.settings import LYRA, WESTHAVEN
+
+FOUR_SITES = {"shares": (1, 1, 1, 1), "store_count": 2, "worker_count": 1, "pipeline": {"job_seconds": 0.01}}
+
+pytestmark = pytest.mark.slow
+
+
+async def destroy_site_after_acceptance(cluster):
+    """Return the blocks that are left at one site."""
+    await cluster.submit_campaign()
+    await cluster.wait_for_acceptance()
+    await asyncio.sleep(6)
+    cluster.destroy_site(WESTHAVEN)
+    records = cluster.campaign.records
+    return [block for block, record in records.items() if len(set(record.holders) - {WESTHAVEN}) == 1]
+
+
+@simulate_cluster(**FOUR_SITES)
+async def test_publication_copies_each_block_to_the_site_that_repair_chooses(cluster):
+    blocks, targets = (
+        await destroy_site_after_acceptance(cluster),
+        {Purpose.REPAIR: set(), Purpose.CHECKPOINT: set()},
+    )
+    holders = {block: cluster.campaign.records[block].holders for block in blocks}
+
+    def observe_event(event):
+        if event.kind == "request" and event.method is ENSURE_BLOCK_REPLICAS:
+            site = cluster.hosts[event.target].site
+            for files in event.request:
+                if site not in holders.get(files.manifest.block, [site]):
+                    targets[files.options.purpose].add((files.manifest.block, site))
+
+    cluster.fabric.observers.append(observe_event)
+    await asyncio.sleep(2)
+    await cluster.publish_release()
+    await cluster.wait_for_repairs()
+    assert len(targets[Purpose.CHECKPOINT]) > 3
+    assert Counter(block for block, _ in set.union(*targets.values())) == Counter(blocks)
+    assert len({site for _, site in targets[Purpose.CHECKPOINT]}) == 3
+
+
+@simulate_cluster(pipeline={"job_seconds": 3.0})
+async def test_waiting_publication_reports_what_it_waits_for(cluster):
+    await cluster.submit_campaign()
+    messages = []
+    await publish_when_complete(cluster.operators[LYRA], None, messages.append)
+    assert messages[0].startswith("waiting for the jobs of the running campaign: ")
+    assert f"of {sum(cluster.plan.graph.job_counts)} are accepted" in messages[0]
