@@ -20,7 +20,7 @@ FINDINGS = {  # The slowest come first.
     "L6": "records/rebalance_ignores_worker_stages.py",
     "L9": "sites/restart_during_resize_stops_site.py",
     "L7": "campaigns/trial_module_stops_main_campaign.py",
-    "S7": "tracer/terminated_subprocess_survives.py",
+    "S7": "tracer/tmpfs_file_is_hashed_at_every_open.py",
     "L5": "records/priority_shard_blocks_approval.py",
     "D10": "records/trial_timeout_revokes_done_jobs.py",
     "L8": "graphs/excluded_band_job_refuses_release.py",
@@ -42,6 +42,7 @@ CASES = [
 ]
 TIMEOUT_S = 600
 SETUP_ATTEMPT_COUNT = 3  # A cluster may start too slowly beside the other scripts.
+PASS_COUNT = 3  # Several bugs depend on timing, so one run without the bug does not show a fix.
 VERDICT = re.compile(r"expected |BUG: ")  # Without one, exit code 1 is a crash.
 # Scripts share ports, and no process may outlive one.
 UNSHARE_COMMAND = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -50,7 +51,7 @@ SHELL_SCRIPT = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$
 
 @pytest.mark.known_bug
 @pytest.mark.slow
-@pytest.mark.timeout(SETUP_ATTEMPT_COUNT * TIMEOUT_S + 60)
+@pytest.mark.timeout(PASS_COUNT * SETUP_ATTEMPT_COUNT * TIMEOUT_S + 60)
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug")
 @pytest.mark.parametrize("script", CASES)
 def test_bug_is_fixed(script):
@@ -63,6 +64,11 @@ def test_bug_is_fixed(script):
         and not Path(os.environ.get("SKYLEDGER_8131C54", "")).is_file()
     ):
         pytest.skip("SKYLEDGER_8131C54 does not name that release's program")
+    for _ in range(PASS_COUNT):
+        assert_script_passes(script)
+
+
+def assert_script_passes(script):
     for _ in range(SETUP_ATTEMPT_COUNT):
         result = run_script(script)
         output = f"{result.stderr[-1000:]}{result.stdout[-1000:]}"

@@ -3,6 +3,8 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -117,3 +119,25 @@ def test_running_job_finishes_when_every_process_gets_sigterm(install_statement)
     site = install_statement("record(os.getppid(), SUPERVISOR_PID); wait_for_records(2)")
     uvloop.run(drain_worker())
     assert site.list_done_jobs() == [0] and not site.failures
+
+
+@pytest.mark.slow
+def test_job_has_the_settings_of_a_plain_interpreter(install_statement):
+    settings = (
+        "gc.get_threshold()[0], sys.getswitchinterval(), signal.getsignal(2) is signal.default_int_handler"
+    )
+    run_jobs(install_statement(f"import gc, signal; record({settings})"), 1, 1)
+    script = f"import gc, signal, sys; signal.signal(2, signal.default_int_handler); print({settings})"
+    assert read_records()[0][1:] == subprocess.check_output([sys.executable, "-c", script], text=True).split()
+
+
+@pytest.mark.slow
+def test_sigterm_ends_a_fork_that_has_not_yet_run(install_statement):
+    """The signal is sent before the at-fork handlers that the function server has registered."""
+    statement = """import signal
+    libc = ctypes.CDLL(None)
+    terminate = ctypes.CFUNCTYPE(None)(lambda: os.kill(os.getpid(), signal.SIGTERM))
+    libc.__register_atfork(None, None, terminate, None)
+    record(os.waitpid(os.fork() or os._exit(0), 0)[1])"""
+    run_jobs(install_statement(statement), 1, 1)
+    assert read_records()[0][1] == str(signal.SIGTERM.value)

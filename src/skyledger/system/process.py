@@ -23,6 +23,7 @@ _MALLOC_OPTIONS = {_M_MMAP_THRESHOLD: 32 << 20, _M_TRIM_THRESHOLD: 256 << 20, _M
 # The event loop must regain the interpreter lock from a job's thread for every TLS record.
 _SWITCH_INTERVAL_S = 0.0002
 _GC_THRESHOLD = 50_000  # The default of 700 costs a worker with thousands of slots 4% more CPU time.
+_DEFAULT_SWITCH_INTERVAL_S, _DEFAULT_GC_THRESHOLDS = sys.getswitchinterval(), gc.get_threshold()
 JOB_VARIABLE_PREFIX = "SKYLEDGER_JOB_"
 THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 ENVIRONMENT_DEFAULTS = {
@@ -42,6 +43,13 @@ def tune_process() -> None:
     if platform.libc_ver()[0] == "glibc":
         for option, limit in _MALLOC_OPTIONS.items():
             _libc.mallopt(option, limit)
+
+
+def restore_interpreter_defaults() -> None:
+    """A pipeline's function expects the settings of a plain interpreter, not those of `tune_process`."""
+    sys.setswitchinterval(_DEFAULT_SWITCH_INTERVAL_S)
+    gc.set_threshold(*_DEFAULT_GC_THRESHOLDS)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def raise_descriptor_limit() -> None:

@@ -10,7 +10,6 @@ import contextlib
 import importlib
 import os
 import pdb
-import signal
 import sys
 import time
 import traceback
@@ -28,6 +27,7 @@ from skyledger.pipeline.jobs import Batch
 from skyledger.pipeline.loader import CallStyle, FunctionStage, load_function
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.errors import InputError
+from skyledger.system.process import restore_interpreter_defaults
 from skyledger.system.procfs import read_resident_bytes
 from skyledger.tables.range_indexes import install_row_digests
 from skyledger.worker.calls import StageJobs
@@ -39,6 +39,7 @@ from skyledger.worker.processes.job_forks import JobForker
 from skyledger.worker.processes.launches import Launch
 from skyledger.worker.processes.memory import PeakMeter
 from skyledger.worker.processes.replies import Reply, ReplyBatcher
+from skyledger.worker.processes.sigterm import install_sigterm_handler
 from skyledger.worker.processes.stateless import is_stateless
 from skyledger.worker.processes.workspace import SharedWorkspaceError, Workspace, read_process_settings
 from skyledger.worker.results import Results
@@ -82,9 +83,8 @@ class ReplyBatch(NamedTuple):
 
 def serve_calls(_launch: Launch, descriptors: list[int]) -> None:
     channel, workspace = BlockingChannel(descriptors[0]), Workspace()
-    # A batch system sends SIGTERM to every process of a pilot, and the worker then waits for running jobs.
-    signal.signal(signal.SIGTERM, workspace.record_sigterm)
-    os.register_at_fork(after_in_child=_reset_termination_signal)
+    restore_interpreter_defaults()
+    install_sigterm_handler(workspace.record_sigterm)
     numpy.random.seed()  # Every child inherits the same state.
     InputCopies.parent_directory = os.path.dirname(os.getcwd())
     setup: Setup | Inspection = channel.read_message()
@@ -132,11 +132,6 @@ def _inspect_stages(
         )
         for name, stage in stages.items()
     }
-
-
-def _reset_termination_signal() -> None:
-    if not JobForker.is_forking:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
 
 class _CallMeter:
