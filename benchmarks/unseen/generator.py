@@ -24,6 +24,8 @@ WORKER_COUNT = 8
 IMAGE_JOBS_PER_S = 1200  # What eight cores sustain beside the other stages' jobs.
 DETECTOR_COUNT = 189
 SKY_DEG2_PER_EXPOSURE = 0.12
+IMAGE_SHARES = {"release": 0.5, "detector table": 0.35, "large catalog": 0.3}  # The other stages cost more.
+SINGLE_DETECTOR = {"name": "single-detector", "detector_size_deg": [0.6, 0.5]}
 
 
 def write_scenario(seed: int, directory: Path) -> tuple[Path, str]:
@@ -32,14 +34,16 @@ def write_scenario(seed: int, directory: Path) -> tuple[Path, str]:
     duration_s = random.uniform(170, 280)
     sites = SITES[: random.choice((3, 3, 4))]
     sky, graph, fault, capacity, readability, links = kinds = (
-        random.choice(("wide", "polar", "fields", "deep")),
-        random.choice(("two stages", "two stages", "chain", "release")),
+        random.choice(("wide", "polar", "fields", "deep", "one pointing")),
+        random.choice(("two stages", "two stages", "chain", "release", "detector table", "large catalog")),
         random.choice(("no fault", "outages", "lost site")),
         random.choice(("even", "uneven", "site without workers")),
         random.choice(("raw everywhere", "raw everywhere", "raw at two sites")),
-        random.choice(("fast links", "slow links", "resetting links")),
+        random.choice(("fast links", "slow links", "resetting links", "changing links")),
     )
-    exposure_count = round(duration_s * IMAGE_JOBS_PER_S / DETECTOR_COUNT / (2 if graph == "release" else 1))
+    image_count = duration_s * IMAGE_JOBS_PER_S * IMAGE_SHARES.get(graph, 1)
+    # Every image of a single detector is an input of the same few patches.
+    exposure_count = round(image_count / (5 if sky == "one pointing" else DETECTOR_COUNT))
     shares = {site: random.randint(15, 45) for site in sites}
     workers = draw_workers(random, shares, capacity)
     faults = draw_faults(random, fault, duration_s, workers)
@@ -47,6 +51,8 @@ def write_scenario(seed: int, directory: Path) -> tuple[Path, str]:
         site, peer = random.sample(sites, 2)
         every_s = round(random.uniform(5, 20), 1)
         faults.append({"at_s": 5, "action": "reset_link", "site": site, "peer": peer, "every_s": every_s})
+    elif links == "changing links":
+        faults += draw_link_limits(random, sites, duration_s)
     directory.mkdir(parents=True, exist_ok=True)
     table = draw_exposures(random, sky, exposure_count)
     exposures: Table = {"path": "exposures.parquet", "angle_unit": "deg"}
@@ -57,7 +63,8 @@ def write_scenario(seed: int, directory: Path) -> tuple[Path, str]:
     document: Table = {
         "name": f"unseen-{seed}",
         "exposures": exposures,
-        "camera": {"name": "lsstcam"},
+        "camera": SINGLE_DETECTOR if sky == "one pointing" else {"name": "lsstcam"},
+        "sky": {"patch_order": 8} if sky == "one pointing" or graph == "large catalog" else {},
         "shares": shares,
         "policy": {"fence_after_s": round(duration_s * random.uniform(0.02, 0.04), 1), "reassign": "all"},
         "pipeline": {"synthetic": draw_pipeline(random, graph, duration_s)},
@@ -82,13 +89,14 @@ def compute_work(path: Path) -> float:
 
 
 def draw_exposures(random: Random, sky: str, count: int) -> pa.Table:
-    side_deg = math.sqrt(count * SKY_DEG2_PER_EXPOSURE * random.uniform(0.6, 1.6))
+    area_deg2 = count * SKY_DEG2_PER_EXPOSURE / (100 if sky == "one pointing" else 1)
+    side_deg = math.sqrt(area_deg2 * random.uniform(0.6, 1.6))
     ra, dec, aspect = random.uniform(30, 300), random.uniform(-45, -10), random.uniform(1, 2)
     box = {"ra": (ra, ra + side_deg * aspect), "dec": (dec, dec + side_deg / aspect)}
     fractions = [random.uniform(0.01, 0.05)]
     if sky == "polar":
         box = {"ra": (0, 360), "dec": (-90, -90 + side_deg / 1.8)}
-    elif sky == "deep":
+    elif sky in ("deep", "one pointing"):
         fractions = [random.uniform(0.3, 0.7)]
     elif sky == "fields":
         box = {"ra": (10, 350), "dec": (-60, 0)}
@@ -136,6 +144,20 @@ def draw_faults(random: Random, fault: str, duration_s: float, workers: dict[str
     return faults
 
 
+def draw_link_limits(random: Random, sites: tuple[str, ...], duration_s: float) -> list[Table]:
+    """Two links in turn become much slower than the others."""
+    change_s = round(duration_s * random.uniform(0.2, 0.6))
+    return [
+        {"at_s": at_s, "action": "limit_link", "site": site, "peer": peer, "duration_s": limit_s}
+        | {"mbit_s": random.choice((8, 16))}
+        for (site, peer), (at_s, limit_s) in zip(
+            random.sample(list(itertools.combinations(sites, 2)), 2),
+            ((0, change_s), (change_s, round(duration_s))),
+            strict=True,
+        )
+    ]
+
+
 def draw_pipeline(random: Random, graph: str, duration_s: float) -> Table:
     def draw_seconds() -> float:
         return round(duration_s * random.uniform(0.002, 0.01), 2)
@@ -145,7 +167,9 @@ def draw_pipeline(random: Random, graph: str, duration_s: float) -> Table:
 
     pipeline: Table = {"duration_sigma": round(random.uniform(0.2, 0.5), 2)}
     row_count, image_bytes = random.choice((20, 100, 1000)), random.choice((256, 1024, 4096))
-    if graph == "two stages":
+    if graph == "large catalog":
+        row_count = random.randint(8000, 20_000)
+    if graph in ("two stages", "large catalog"):
         seconds = {"image_seconds": draw_seconds(), "patch_seconds": draw_seconds()}
         return pipeline | seconds | {"image_bytes": image_bytes, "rows_per_patch": row_count}
     stages, sources = {}, []
@@ -160,4 +184,9 @@ def draw_pipeline(random: Random, graph: str, duration_s: float) -> Table:
     stages["process"] = build_stage("detector", *sources, output_bytes={"image": image_bytes, "mask": 64})
     stages["coadd"] = build_stage("patch_band", "process.image", output_bytes={"image": 256})
     stages["measure"] = build_stage("patch", "coadd.image", publish=["catalog"], rows_per_job=row_count)
+    if graph == "detector table":
+        row_count = random.choice((5, 20))
+        stages["force"] = build_stage(
+            "detector", "measure.catalog", tables=["source"], rows_per_job=row_count
+        )
     return pipeline | {"stages": stages}
