@@ -8,7 +8,7 @@ import pytest
 
 from skyledger.config.campaign import SkyConfig
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.plan import expansion, scan
+from skyledger.plan import builder, expansion, scan
 from skyledger.plan.builder import assemble_plan
 from skyledger.plan.camera import build_lsstcam
 from skyledger.plan.exposures import Exposures
@@ -18,6 +18,7 @@ from tests.plan.plans import PIPELINE_CONFIG
 
 # If this changes, stored plans expand differently, and the plan format needs a new version.
 EXPECTED_DIGEST = "1a176b2314e22cb5f75a7267f32201fdf609918c48e3696e14ce317adfdd25b6"
+EXPECTED_SPLIT_DIGEST = "e72c546cf179c617592230c70efb64908cc8f499e3380d2579ec5ab42582782d"
 
 
 def build_spiral_plan():
@@ -47,7 +48,13 @@ def plan():
 
 @pytest.mark.slow
 def test_expansion_has_a_fixed_digest(plan):
-    assert digests.compute_expansion_digest(decode_plan(encode_plan(plan))) == EXPECTED_DIGEST
+    assert digests.compute_expansion_digest(decode_plan(encode_plan(plan))) == EXPECTED_SPLIT_DIGEST
+
+
+@pytest.mark.slow
+def test_expansion_of_an_earlier_plan_without_parts_has_a_fixed_digest(monkeypatch):
+    monkeypatch.setattr(builder, "split_large_blocks", lambda plan: plan)
+    assert digests.compute_expansion_digest(decode_plan(encode_plan(build_spiral_plan()))) == EXPECTED_DIGEST
 
 
 @pytest.mark.slow
@@ -57,7 +64,7 @@ def test_expansion_is_identical_without_simd_extensions(plan):
     output = subprocess.check_output(
         [sys.executable, digests.__file__], input=encode_plan(plan), env=environment
     )
-    assert output.decode().strip() == EXPECTED_DIGEST
+    assert output.decode().strip() == EXPECTED_SPLIT_DIGEST
 
 
 @pytest.mark.slow
@@ -65,7 +72,7 @@ def test_chunk_sizes_and_process_count_do_not_change_the_result(plan, monkeypatc
     monkeypatch.setattr(scan, "_choose_process_count", lambda image_count: 2)
     monkeypatch.setattr(expansion, "_CHUNK_IMAGES", 3001)
     assert encode_plan(build_spiral_plan()) == encode_plan(plan)
-    assert digests.compute_expansion_digest(plan) == EXPECTED_DIGEST
+    assert digests.compute_expansion_digest(plan) == EXPECTED_SPLIT_DIGEST
 
 
 @pytest.mark.slow

@@ -1,8 +1,10 @@
+import math
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks
 from skyledger.protocol.sites import Capacity, SiteReport
 from skyledger.registry.scheduling.balancing import Balancer
@@ -199,3 +201,26 @@ def test_takeover_ignores_measured_speeds():
 def test_site_without_a_surplus_gives_nothing_to_an_earlier_one():
     rebalancer, schedule = build_rebalancer(lyra=40, westhaven=10, northmoor=40)
     assert rebalancer.plan_rebalance(NORTHMOOR, schedule, lambda _: True) == []
+
+
+def plan_part_moves(job_bytes, link_bytes_per_s):
+    """Lyra has 100 s of work in the parts of one block, and has finished one more unless `job_bytes` is 0."""
+    graph = BlockGraph([(1.0, 0.0, 0.0)], [4] + [100] * 32, [()] + [(0,)] * 32)
+    ledger = LedgerHarness([LYRA] * 33, graph)
+    if job_bytes:
+        ledger.accept_blocks(LYRA, build_seal(1, input_bytes=100 * job_bytes))
+    capacity = Capacity(slot_count=31, can_work=True, job_seconds={"image": 1.0})
+    reports = {name: SiteReport(name, campaign=CAMPAIGN, capacity=capacity) for name in (LYRA, WESTHAVEN)}
+    campaign = SiteHarness(ledger, LYRA).campaign
+    rebalancer = Rebalancer(campaign, reports, campaign.ledger.phases[0])
+    return rebalancer.plan_rebalance(WESTHAVEN, range(33), lambda block: block > 1, link_bytes_per_s)
+
+
+@pytest.mark.parametrize(
+    ("job_bytes", "link_bytes_per_s", "expected_count"),
+    [(100, math.inf, 15), (0, math.inf, 0), (10**6, 10**7, 5), (10**6, 10**5, 0), (10**6, math.inf, 1)],
+)
+def test_parts_move_without_their_shard_as_far_as_the_link_allows(
+    job_bytes, link_bytes_per_s, expected_count
+):
+    assert len(plan_part_moves(job_bytes, link_bytes_per_s)) == expected_count

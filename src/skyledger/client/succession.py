@@ -178,7 +178,11 @@ def _pair_image_blocks(graph: BlockGraph, source: BlockGraph, shards: list[int])
         if not readers or not (offsets := source_offsets.get(readers)):
             return NOT_FOUND
         sites = set(graph.get_planned_sites(block))
-        return offsets[min(offsets, key=lambda other: len(sites.symmetric_difference(other)))]
+        offset = offsets[min(offsets, key=lambda other: len(sites.symmetric_difference(other)))]
+        if source_parts := source.image_parts.get(source.shard_count + offset):
+            index = graph.image_parts[block].index(block) if block in graph.image_parts else 0
+            return source.get_offset(source_parts[index % len(source_parts)])
+        return offset
 
     return list(map(find_offset, graph.image_blocks))
 

@@ -23,6 +23,7 @@ from skyledger.plan.output_paths import check_output_names
 from skyledger.plan.plan import Cone, Plan
 from skyledger.plan.scan import ScanResult, estimate_patches_per_image, scan_bands, scan_images
 from skyledger.plan.shards import Shards, choose_max_shard_order, choose_shards
+from skyledger.plan.splitting import split_large_blocks
 from skyledger.plan.survey import load_campaign_survey
 from skyledger.plan.tables.exposure_table import Survey
 from skyledger.specs.pipeline import PipelineSpec
@@ -111,7 +112,7 @@ def assemble_plan(
     _check_input_counts(
         graph, camera.detector_count * int(np.bincount(exposure_blocks.row_blocks).max(initial=0))
     )
-    return Plan(
+    plan = Plan(
         graph,
         pipeline,
         sky.patch_order,
@@ -123,6 +124,7 @@ def assemble_plan(
         exposure_blocks=exposure_blocks.row_blocks,
         cone=cone,
     )
+    return split_large_blocks(plan)
 
 
 def _add_margin(camera: Camera, sky: SkyConfig) -> Camera:

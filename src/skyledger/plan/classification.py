@@ -1,4 +1,4 @@
-"""Assigns images to blocks: an image's extent gives its readers, and its exposure gives its sites."""
+"""Assigns images to blocks: an image's extent gives its readers, and its exposure its sites and part."""
 
 from collections.abc import Sequence
 
@@ -21,11 +21,14 @@ class ImageClassifier:
         self._extent_labels: dict[Extent, int] = {}
         readers = dict.fromkeys(plan.graph.image_shards[block] for block in blocks)
         self._labels = {item: label for label, item in enumerate(readers)}
-        # Indexed by label and site code. The last label stands for all other readers.
-        self._table = np.full((len(readers) + 1, plan.exposures.site_code_count), OTHER_BLOCK, np.int32)
-        for index, block in enumerate(blocks):
+        # Indexed by label, site code and hash. The last label stands for all other readers.
+        parts = [plan.graph.image_parts.get(block, range(block, block + 1)) for block in blocks]
+        shape = len(readers) + 1, plan.exposures.site_code_count, max(map(len, parts), default=1)
+        self._table = np.full(shape, OTHER_BLOCK, np.int32)
+        for index, (block, siblings) in enumerate(zip(blocks, parts, strict=True)):
             label = self._labels[plan.graph.image_shards[block]]
-            self._table[label, plan.graph.get_site_set_index(block)] = index
+            hashes = slice(block - siblings.start, None, len(siblings))  # Each length is a power of two.
+            self._table[label, plan.graph.get_site_set_index(block), hashes] = index
 
     def classify_images(self, footprints: Footprints, exposure_index: IntArray) -> IntArray:
         """Return the index of each image's block in `blocks`, or OTHER_BLOCK."""
@@ -81,4 +84,6 @@ class ImageClassifier:
             )
         if (site_codes := self._plan.exposures.site_codes) is not None:
             labels = labels * self._plan.exposures.site_code_count + site_codes[exposure_index]
+        if (hash_count := self._table.shape[-1]) > 1:
+            labels = labels * hash_count + self._plan.exposures.id_hashes[exposure_index] % hash_count
         return self._table.take(labels)

@@ -1,5 +1,6 @@
 """The exposure table as the plan stores it."""
 
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -42,6 +43,12 @@ class Exposures:
             rows[1:] *= self.ids[1:] != self.ids[:-1]
             np.maximum.accumulate(rows, out=rows)
         return rows
+
+    @cached_property
+    def id_hashes(self) -> NDArray[np.uint16]:
+        """The low half of the CRC-32 of each id's text. It selects the part of a split block."""
+        checksums = map(zlib.crc32, map(str.encode, map(str, self.ids.tolist())))
+        return np.fromiter(checksums, np.uint32, len(self)).astype(np.uint16)
 
     def restrict_sites(self, sites: Sequence[tuple[str, ...]]) -> "Exposures":
         """Return a copy in which exposure `i` is readable only at the sorted `sites[i]`."""

@@ -149,6 +149,19 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
         return _transpose_edges(self.image_shards, self.image_blocks.stop)
 
     @cached_property
+    def image_parts(self) -> dict[int, range]:
+        """For each part of a split block, all its parts: adjacent blocks with equal shards and sites."""
+        parts: dict[int, range] = {}
+        sites = self.site_set_indexes or [0] * len(self.image_blocks)
+        keys = list(zip(self.image_shards[self.shard_count :], sites, strict=True))
+        start = self.shard_count
+        for _, group in itertools.groupby(keys):
+            blocks = range(start, start := start + len(list(group)))
+            if len(blocks) > 1:
+                parts.update(dict.fromkeys(blocks, blocks))
+        return parts
+
+    @cached_property
     def _shard_exposures(self) -> list[list[int]]:
         return _transpose_edges(self.exposure_overlaps, self.shard_count)
 

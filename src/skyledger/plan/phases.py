@@ -58,6 +58,12 @@ class Phase:
         shards = list(map(self._graph.get_shards, self.image_blocks))
         return array("q", itertools.chain.from_iterable(shards)), array("q", map(len, shards))
 
+    @cached_property
+    def part_blocks(self) -> BitMap:
+        """Those of `image_blocks` that are parts of a split block."""
+        shift = self.image_blocks.start - self._graph.shard_count
+        return BitMap(self._graph.image_parts if self.image_blocks else ()).shift(shift)
+
     def list_shards(self, blocks: BitMap) -> list[int]:
         """Return the ascending shards whose group has one of `blocks`."""
         shards = ((blocks & BitMap(item)).shift(-item.start) for item in self.group_ranges)

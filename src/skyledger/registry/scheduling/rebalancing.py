@@ -30,6 +30,8 @@ REFILL_HORIZON_COUNT = 2.0  # The most work that a site has after a move on meas
 MIN_GAIN_S = 1.0
 MAX_RESTRICTED_SHARE = 0.5  # Of the interior of a shard that is rebalanced.
 IMBALANCE_PENALTY = 0.2  # The images on a link that are as costly as one job above or below the quota.
+ASSUMED_LINK_BYTES_PER_S = 1e6  # Until moved parts have saturated a link, which then has a measured rate.
+IMPORT_TIME_SHARE = 0.5  # Of a site's remaining time, which the move itself shortens.
 
 
 def list_reached_phases(campaign: SiteCampaign, report: SiteReport) -> list[Phase]:
@@ -107,6 +109,7 @@ class Rebalancer:
         )
         blocks = self._select_region(recipient, schedule, unstarted, link_bytes_per_s)
         blocks = blocks or self._select_single_blocks(recipient, unstarted)
+        blocks = blocks or self._select_parts(recipient, unstarted, link_bytes_per_s)
         if self._ledger.repeating_stages:
             followers = (
                 item
@@ -159,6 +162,34 @@ class Rebalancer:
             smallest = min(movable, key=lambda block: backlogs.measure_work([block]))
             blocks = backlogs.select_fitting_blocks(blocks, quota) or [smallest]
         return blocks if self._is_gain_sufficient(recipient, backlogs.measure_work(blocks)) else []
+
+    def _select_parts(self, recipient: str, unstarted: BitMap, link_bytes_per_s: float) -> list[int]:
+        """Parts of a deep field's block move without their readers, so their outputs must cross a link."""
+        campaign, parts = self._campaign, self._phase.part_blocks
+        movable = (unstarted & parts) - self._ledger.find_unrunnable_blocks(recipient)
+        blocks = self._backlogs.select_fitting_blocks(list(movable)[::-1], self._compute_quota(recipient))
+        awaited = [block for block in parts if any(map(campaign.is_assigned, self._graph.readers[block]))]
+        if imported := set(awaited).intersection(blocks):
+            queued_count = sum(
+                self._graph.job_counts[block]
+                for block in awaited
+                if not campaign.is_assigned(block) and campaign.get_readable_manifest(block) is None
+            )
+            job_count = self._count_importable_jobs(link_bytes_per_s) - queued_count
+            job_counts = np.cumsum([self._graph.job_counts[block] * (block in imported) for block in blocks])
+            fitting_count = int(job_counts.searchsorted(job_count, side="right"))
+            is_probe = job_count > 0 and not queued_count and math.isinf(link_bytes_per_s)
+            blocks = blocks[: max(fitting_count, is_probe)]
+        return blocks if self._is_gain_sufficient(recipient, self._backlogs.measure_work(blocks)) else []
+
+    def _count_importable_jobs(self, link_bytes_per_s: float) -> float:
+        """Return how many parts' jobs could send their outputs here in time. 0 until one part is sealed."""
+        for block in self._phase.part_blocks:
+            if seal := self._ledger.records[block].seal or self._campaign.get_local_seal(block):
+                rate = ASSUMED_LINK_BYTES_PER_S if math.isinf(link_bytes_per_s) else link_bytes_per_s
+                job_bytes = max(seal.input_bytes, 1) / self._graph.job_counts[block]
+                return IMPORT_TIME_SHARE * self._own.duration_s * rate / job_bytes
+        return 0.0
 
     def _compute_quota(self, recipient: str) -> float:
         """Return the most work that can move before either site passes the common finish time."""
