@@ -30,6 +30,8 @@ from skyledger.cli.common import (
     run_coroutine,
 )
 from skyledger.config.cluster import ClusterConfig, Node, Role, load_cluster
+from skyledger.net.keepalive import Keepalives
+from skyledger.net.keepalive_process import KeepaliveProcess, repeat_parent_keepalives
 from skyledger.net.rpc import Identity, Network
 from skyledger.net.tls import Credentials
 from skyledger.net.transport import open_network
@@ -57,7 +59,7 @@ from skyledger.system.process import pin_process, tune_process
 
 # Other machines wait for a store or registry node, so one on the worker's machine gets the CPU first.
 WORKER_NICENESS = 5
-# A collection also stops Raft's keepalives, so young ones must be short, and full ones rare.
+# A collection delays every commit, so young ones must be short, and full ones rare.
 REGISTRY_GC_THRESHOLDS = (2000, 5, 500)
 _LIMIT_DEFAULT = "Default: what the machine, its cgroup and any Slurm allocation allow."
 
@@ -79,12 +81,20 @@ def serve_registry(
     """Run a member of a site's registry and of the ledger."""
     tune_process()
     gc.set_threshold(*REGISTRY_GC_THRESHOLDS)
-    from skyledger.deploy.upgrade import derive_cluster_id
-    from skyledger.node.registry import run_registry
-
     cluster = load_cluster(cluster_path)
     watcher = ClusterFileWatcher(cluster, cluster_path)
     node = _find_node(cluster, name, Role.REGISTRY)
+
+    def repeat_keepalives(channel: socket.socket) -> None:
+        configure_logging(name, node.site)
+        logging.disable(logging.WARNING)  # The node logs the same about its peers and the cluster file.
+        repeat = partial(repeat_parent_keepalives, name, cluster, cluster_path.parent, channel)
+        run_coroutine(_run_with_maintenance(watcher, repeat))
+
+    keepalives = KeepaliveProcess(repeat_keepalives)
+    from skyledger.deploy.upgrade import derive_cluster_id
+    from skyledger.node.registry import run_registry  # After the fork, because pyarrow starts threads.
+
     disk = _open_disk(cluster, cluster_path, name, data_directory)
     if runtime_directory is None:
         runtime_disk = open_runtime_disk(node)
@@ -124,7 +134,8 @@ def serve_registry(
             )
 
     with lock_data_directory(disk.root):
-        _serve_node(watcher, Identity(node.site, node.role), name, as_json, run_node)
+        identity = Identity(node.site, node.role)
+        _serve_node(watcher, identity, name, as_json, run_node, copy_keepalives=keepalives.update_keepalives)
 
 
 def serve_store(
@@ -329,12 +340,19 @@ def _serve_node(
     as_json: bool,
     run_node: Callable[[Network], Awaitable[None]],
     pass_to_front_end: Callable[[socket.socket, Hello], None] | None = None,
+    copy_keepalives: Callable[[Keepalives, Hello], None] | None = None,
 ) -> None:
     """Run until killed. A node needs no orderly shutdown, because it must survive a crash anyway."""
 
     async def serve_forever() -> None:
         async with open_network(
-            watcher.cluster, watcher.cluster_path.parent, identity, name, None, pass_to_front_end
+            watcher.cluster,
+            watcher.cluster_path.parent,
+            identity,
+            name,
+            None,
+            pass_to_front_end,
+            copy_keepalives,
         ) as network:
             if as_json:
                 print_json({"name": name, "site": identity.site, "role": identity.role, "pid": os.getpid()})

@@ -6,8 +6,6 @@ the handshake. Each process exits when the other has.
 
 import asyncio
 import contextlib
-import logging
-import os
 import socket
 from collections.abc import Callable
 from pathlib import Path
@@ -24,30 +22,14 @@ from skyledger.net.transport import TlsNetwork
 from skyledger.net.validation import Hello, PeerValidator
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.errors import SkyledgerError
-from skyledger.system.process import exit_with_parent
-
-logger = logging.getLogger(__name__)
+from skyledger.system.forking import fork_child
 
 MAX_HELLO_BYTES = 1024
 
 
 class FrontEndProcess:
     def __init__(self, run_child: Callable[[socket.socket], None]) -> None:
-        """Fork, which needs no imports. The caller must have no thread, event loop or file lock yet."""
-        self._channel, child_channel = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        if os.fork() == 0:
-            try:
-                exit_with_parent()
-                self._channel.close()
-                run_child(child_channel)
-            except SkyledgerError:
-                child_channel.recv(1)  # The store reads the same files, and reports the error itself.
-            except Exception:
-                logger.exception("the front end failed")
-            finally:
-                os._exit(0)
-        child_channel.close()
-        self._channel.setblocking(False)
+        self._channel = fork_child("the front end", run_child)
 
     def pass_connection(self, client: socket.socket, hello: Hello) -> None:
         """If the channel is full, the worker is refused, and retries."""

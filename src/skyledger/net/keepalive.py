@@ -5,6 +5,7 @@ A busy loop finishes callbacks, however late its timers are, or computes in one 
 
 import asyncio
 import gc
+import math
 import os
 import sys
 import threading
@@ -68,6 +69,10 @@ class LoopProbe:
         self._callback_depth = len(_list_frames(sys._getframe()))
 
 
+class Probe(Protocol):
+    def take_sample(self) -> object: ...
+
+
 class MessageSender(Protocol):
     def send(self, target: str, method: Method[Any, None], message: Any) -> None: ...
 
@@ -75,10 +80,10 @@ class MessageSender(Protocol):
 
 
 class KeepaliveSender:
-    """Runs in a `LoopThread`, with connections of its own. The probed loop replaces `table`'s values."""
+    """Runs beside the probed event loop, with connections of its own. That loop renews `table`'s values."""
 
     def __init__(
-        self, create_network: Callable[[], MessageSender], probe: LoopProbe, table: dict[str, Keepalives]
+        self, create_network: Callable[[], MessageSender], probe: Probe, table: dict[str, Keepalives]
     ) -> None:
         self._network = create_network()
         self._probe = probe
@@ -90,6 +95,10 @@ class KeepaliveSender:
     async def close(self) -> None:
         self._timer.cancel()
         await self._network.close()
+
+    def open_connections(self) -> None:
+        """Send once at the next check, as after `IDLE_INTERVAL_S`."""
+        self._sent_at = -math.inf
 
     def _send_due_messages(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._send_due_messages)

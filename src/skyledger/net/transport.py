@@ -55,6 +55,7 @@ async def open_network(
     name: str,
     credentials: Credentials | None = None,
     pass_to_front_end: Callable[[socket.socket, Hello], None] | None = None,
+    copy_keepalives: Callable[[Keepalives, Hello], None] | None = None,
 ) -> AsyncIterator[Network]:
     """`directory` contains the cluster file. The network listens if `name` is a node of `cluster`."""
     cluster.check_site(identity.site, may_only_vote=True)
@@ -62,6 +63,7 @@ async def open_network(
         raise InputError(f"name {name!r} must be 1 to 255 printable ASCII characters without spaces")
     validator = PeerValidator(identity.site, identity.role)
     network = TlsNetwork(cluster, credentials or Credentials(cluster, directory, identity), validator, name)
+    network.copy_keepalives = copy_keepalives
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(network.close)
         if name in cluster.nodes:
@@ -117,6 +119,7 @@ class TlsNetwork(Endpoint):
         self._create_sender = partial(TlsNetwork, cluster, credentials, validator, name)
         self._sender_threads: dict[str, LoopThread[TlsNetwork]] = {}  # By target.
         self._keepalives: dict[str, Keepalives] = {}  # By method name.
+        self.copy_keepalives: Callable[[Keepalives, Hello], None] | None = None  # To a `KeepaliveProcess`.
         self._keepalive_thread: LoopThread[KeepaliveSender] | None = None
         self._is_closed = False
         self._tasks.start_task(self._close_idle_connections())
@@ -185,6 +188,8 @@ class TlsNetwork(Endpoint):
         interval_s: float = 0.0,
     ) -> None:
         self._keepalives[method.name] = Keepalives(time.monotonic() + delay_s, method, messages, interval_s)
+        if self.copy_keepalives:
+            self.copy_keepalives(self._keepalives[method.name], self.validator.hello)
         if not (self._keepalive_thread or self._is_closed):
             create_sender = partial(KeepaliveSender, self._create_sender, LoopProbe(), self._keepalives)
             self._keepalive_thread = LoopThread("keepalive", create_sender)

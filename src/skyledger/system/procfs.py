@@ -32,6 +32,10 @@ def read_thread_states(pid: int) -> set[bytes]:
     return {read_proc_file(path).rpartition(b")")[2][1:2] for path in paths}
 
 
+def list_threads(pid: int) -> list[int]:
+    return [int(os.path.basename(path)) for path in glob.glob(f"/proc/{pid}/task/*")]
+
+
 def read_thread_times(pid: int, thread_id: int) -> tuple[float, float]:
     """Return the seconds that the thread has spent on a CPU, and waiting for one."""
     fields = read_proc_file(f"/proc/{pid}/task/{thread_id}/schedstat").split() or [b"0", b"0"]
