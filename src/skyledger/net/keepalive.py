@@ -19,6 +19,7 @@ from skyledger.net.busy import MAX_BUSY_S, sample_thread
 from skyledger.net.rpc import Method
 
 CHECK_INTERVAL_S = 0.05
+MAX_CHECK_INTERVAL_S = 0.5  # While no message is due. A new entry may be due before the others.
 IDLE_INTERVAL_S = 10.0  # Sending this often keeps the connections open, since a dial could be too slow.
 
 _sampling_lock = threading.Lock()  # One thread must not enable collections during another's sample.
@@ -101,11 +102,13 @@ class KeepaliveSender:
         self._sent_at = -math.inf
 
     def _send_due_messages(self) -> None:
-        self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._send_due_messages)
         now, items = time.monotonic(), list(self._table.values())
-        is_late = any(
-            item.messages and max(item.due_at, self._sent_at + item.interval_s) < now for item in items
+        due_times = [max(item.due_at, self._sent_at + item.interval_s) for item in items]
+        delay_s = min([MAX_CHECK_INTERVAL_S, *(due_at - now for due_at in due_times)])
+        self._timer = asyncio.get_running_loop().call_later(
+            max(delay_s, CHECK_INTERVAL_S), self._send_due_messages
         )
+        is_late = any(item.messages and due_at < now for item, due_at in zip(items, due_times, strict=True))
         previous, self._sample = self._sample, self._probe.take_sample() if is_late else None
         if previous not in (None, self._sample) if is_late else now - self._sent_at > IDLE_INTERVAL_S:
             self._sent_at = now
