@@ -11,6 +11,7 @@ import pytest
 import uvloop
 
 from skyledger.protocol.files import NO_BLOCK, FileKind, FileRef
+from skyledger.worker import function_calls
 from skyledger.worker.loading import CampaignLoader, LoaderPool
 from skyledger.worker.observers import StageObserver
 from skyledger.worker.processes import in_worker
@@ -82,6 +83,7 @@ def test_burst_of_catalogs_leaves_threads_for_other_work(monkeypatch):
 
     to_thread, encoding_counts = asyncio.to_thread, [0]
     monkeypatch.setattr(asyncio, "to_thread", run_in_thread)
+    monkeypatch.setattr(function_calls, "MAX_STEP_S", 0)
     monkeypatch.setattr(in_worker, "has_child_variables", lambda: False)
     site = FakeSite(build_one_shard_plan(image_seconds=0.001, patch_seconds=0.001))
     uvloop.run(run_campaign())

@@ -16,6 +16,7 @@ from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
 from skyledger.pipeline.loader import CallStyle, FunctionStage
 from skyledger.plan.arrays import IntArray
 from skyledger.worker.calls import ResultsCallback, SlotCall, StageJobs
+from skyledger.worker.conversion_steps import MAX_STEP_S, estimate_conversion_seconds, split_batch_result
 from skyledger.worker.failures import InfrastructureError, OutputError
 from skyledger.worker.output_copies import copy_batch_result, copy_job_outputs
 from skyledger.worker.output_files import read_output_file
@@ -56,8 +57,8 @@ class FunctionCall(SlotCall):
         self._stage = group.stage
         self._function = group.stage.function
         self._is_async = group.stage.style is not CallStyle.SYNC
-        # Encoding catalogs as Parquet takes too long for the event loop. Other calls run meanwhile.
-        self._converts_in_thread = self._is_async and (
+        # Encoding many catalogs as Parquet takes too long for the event loop. Other calls run meanwhile.
+        self._defers_conversion = self._is_async and (
             isinstance(group.batch, PatchBatch) or bool(group.stage.config.tables)
         )
         self._hooks = hooks or JobHooks()
@@ -119,9 +120,12 @@ class FunctionCall(SlotCall):
         async with aclosing(self._call_batch()) as generator:
             async for returned in generator:
                 result, rows = parse_batch_result(self._protect_result(returned), is_expected)
-                if len(rows):
-                    self._hooks.check_outcome()
-                    results = await self._run_conversion(self._convert_yield, rows, result)
+                if not len(rows):
+                    continue
+                self._hooks.check_outcome()
+                steps = split_batch_result(rows, result) if self._defers_conversion else [(rows, result)]
+                for rows, part in steps:
+                    results = await self._run_conversion(self._convert_yield, rows, part)
                     is_expected[rows] = False
                     if is_expected.any():
                         self._emit_results(rows, results)
@@ -132,11 +136,14 @@ class FunctionCall(SlotCall):
         self._emit_results(*last_yield)
 
     def _protect_result(self, returned: object) -> object:
-        return copy_batch_result(returned) if self._converts_in_thread else returned
+        return copy_batch_result(returned) if self._defers_conversion else returned
 
     async def _run_conversion(self, convert: Callable[..., Results], *arguments: object) -> Results:
-        if self._converts_in_thread:
-            return await asyncio.to_thread(convert, *arguments)
+        """The last of `arguments` is what the function returned."""
+        if self._defers_conversion:
+            if estimate_conversion_seconds(arguments[-1]) > MAX_STEP_S:
+                return await asyncio.to_thread(convert, *arguments)
+            await asyncio.sleep(0)
         return convert(*arguments)
 
     def _report_error(self, error: BaseException) -> None:
