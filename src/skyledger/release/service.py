@@ -56,6 +56,7 @@ class ReleaseService:
         self._stores = stores
         self._check_routes = check_routes
         self._task_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)
+        self._comparison_lock = asyncio.Lock()
         self._index_slots = asyncio.Semaphore(MAX_CONCURRENT_TASKS)  # A build also compares rows meanwhile.
         self._build_lock = asyncio.Lock()  # A build awaits tasks on this store, so it takes no slot.
         self._comparison = RunningComparison(stores)
@@ -98,7 +99,9 @@ class ReleaseService:
 
     async def _compare_rows(self, _caller: Identity, request: RowComparisonRequest) -> list[RowComparison]:
         async with self._task_slots:
-            return await compare_rows(self._stores, request, lambda: self._load_expander(request.plan))
+            return await compare_rows(
+                self._stores, request, lambda: self._load_expander(request.plan), self._comparison_lock
+            )
 
     async def _index_files(self, _caller: Identity, query: FileQuery) -> FileEntries:
         async with self._task_slots:

@@ -3,7 +3,6 @@
 Positions cannot decide for one such pair, so their number is compared with the number that chance gives.
 """
 
-import asyncio
 import math
 from collections.abc import Awaitable, Callable
 
@@ -14,33 +13,36 @@ from skyledger.plan.arrays import FloatArray, IntArray, sort_unique
 from skyledger.plan.healpix import compute_cell_side
 from skyledger.plan.sphere import ARCSECOND
 from skyledger.protocol.release import UndecidedPairs
-from skyledger.release.accounting.matching import BorderPairs, JobRows, find_nearest
-from skyledger.release.accounting.reading import MAX_CONCURRENT_LEAVES
-from skyledger.system.concurrency import process_items
+from skyledger.release.accounting.matching import BorderPairs, JobRows, find_nearest, measure_separations
 
 # Pairs are counted within each radius, because most duplicates are much closer than chance pairs.
 PAIR_RADII_ARCSEC = MATCH_RADIUS_ARCSEC / 2.0 ** np.arange(8)
 MIN_CHANCE_PROBABILITY = 1e-4
 
 _MAX_SEARCHED_POSITIONS = 1 << 14  # Of one leaf. Consecutive cells are compact on the sky.
+_GUESSED_PAIR_COUNT = 16
 _BORDER_SIDES = 3  # A patch shares four borders with its neighbours, and they may exceed its nominal side.
 
 
+# Calls a function with the index and the leaf's cells of each of some patches.
+LeafProcessor = Callable[[IntArray, Callable[[int, IntArray], None]], Awaitable[None]]
+
+
 async def summarize_pairs(
-    pairs: BorderPairs, expected_counts: FloatArray, read_leaf: Callable[[int], Awaitable[IntArray]]
+    pairs: BorderPairs, expected_counts: FloatArray, process_leaves: LeafProcessor
 ) -> UndecidedPairs:
     """Omit a pair if either patch has two rows about as close, as in a table of each star's visits."""
     patches = sort_unique(pairs.patches.ravel())
-    min_distances = np.empty(len(patches))
+    patch_indexes = patches.searchsorted(pairs.patches)
+    min_distances, sufficient_distances = np.empty(len(patches)), np.full(len(patches), MATCH_RADIUS_ARCSEC)
+    for indexes in patch_indexes:
+        np.minimum.at(sufficient_distances, indexes, 2 * pairs.distances)
 
-    async def measure_patch(index: int) -> None:
-        leaf = await read_leaf(patches.item(index))
-        min_distances[index] = await asyncio.to_thread(_measure_closest_pair, leaf)
+    def measure_patch(index: int, leaf: IntArray) -> None:
+        min_distances[index] = _measure_closest_pair(leaf, sufficient_distances.item(index))
 
-    await process_items(measure_patch, range(len(patches)), MAX_CONCURRENT_LEAVES)
-    pairs = pairs.select_pairs(
-        2 * pairs.distances < min_distances[patches.searchsorted(pairs.patches)].min(axis=0)
-    )
+    await process_leaves(patches, measure_patch)
+    pairs = pairs.select_pairs(2 * pairs.distances < min_distances[patch_indexes].min(axis=0))
     cells, indexes = np.unique(pairs.cells, return_index=True)
     distances = pairs.distances[indexes]
     closest = min(zip(distances.tolist(), cells.tolist(), strict=True), default=None)
@@ -49,9 +51,16 @@ async def summarize_pairs(
     )
 
 
-def _measure_closest_pair(leaf: IntArray) -> float:
-    """Return the arcseconds between the closest distinct positions of `leaf`, or inf if none match."""
+def _measure_closest_pair(leaf: IntArray, sufficient_arcsec: float) -> float:
+    """Return the arcseconds between the closest distinct positions of `leaf`, or inf if none match.
+
+    Any pair within `sufficient_arcsec` may stand for the closest. A dense leaf has one in consecutive cells.
+    """
     cells = sort_unique(leaf)[:_MAX_SEARCHED_POSITIONS]
+    if len(cells) > _GUESSED_PAIR_COUNT + 1:
+        guesses = np.diff(cells).argpartition(_GUESSED_PAIR_COUNT)[:_GUESSED_PAIR_COUNT]
+        if (distance := measure_separations(cells[guesses], cells[guesses + 1]).min()) <= sufficient_arcsec:
+            return float(distance)
     return float(find_nearest(cells, cells, np.not_equal)[1].min(initial=np.inf))
 
 

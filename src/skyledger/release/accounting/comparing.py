@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from itertools import pairwise
+from typing import TypeVar
 
 import numpy as np
 
@@ -41,7 +42,7 @@ from skyledger.release.accounting.model import (
     MAX_STRAY_ROWS,
     Fate,
 )
-from skyledger.release.accounting.reading import MAX_CONCURRENT_LEAVES, ShardTable, read_leaf_cells
+from skyledger.release.accounting.reading import MAX_CONCURRENT_LEAVES, ShardTable, fetch_leaf_cells
 from skyledger.store.client import StoreClient
 from skyledger.system.concurrency import process_items
 
@@ -50,16 +51,23 @@ MAX_EXAMINED_MATCHES = 64  # Of one job's remeasured rows. Each is compared with
 _UNMATCHED = -1
 _BORDER_SAMPLE_LIMITS = (4096, MAX_SAMPLED_ROWS)  # The first is that of b6e99315.
 
+_ResultT = TypeVar("_ResultT")
 ExpanderLoader = Callable[[], Awaitable[PlanExpander]]
 
 
 async def compare_rows(
-    stores: StoreClient, request: RowComparisonRequest, load_expander: ExpanderLoader
+    stores: StoreClient,
+    request: RowComparisonRequest,
+    load_expander: ExpanderLoader,
+    thread_lock: asyncio.Lock,
 ) -> list[RowComparison]:
-    """Return a result for each of `request.tables`. Only a row without an exact match needs the plan."""
+    """Return a result for each of `request.tables`. Only a row without an exact match needs the plan.
+
+    All comparisons of a store share `thread_lock`.
+    """
     manifests: dict[int, bytes] = {}
     return [
-        await _TableComparison(stores, request, table, manifests).compare_rows(load_expander)
+        await _TableComparison(stores, request, table, manifests, thread_lock).compare_rows(load_expander)
         for table in request.tables
     ]
 
@@ -68,7 +76,12 @@ class _TableComparison:
     """In this class, a shard is an index into `request.blocks`."""
 
     def __init__(
-        self, stores: StoreClient, request: RowComparisonRequest, table: str, manifests: dict[int, bytes]
+        self,
+        stores: StoreClient,
+        request: RowComparisonRequest,
+        table: str,
+        manifests: dict[int, bytes],
+        thread_lock: asyncio.Lock,
     ) -> None:
         self._stores = stores
         self._request = request
@@ -77,23 +90,24 @@ class _TableComparison:
         self._order = request.patch_order
         self._shards = Shards(*np.array(request.cells).T)
         self._tables: dict[int, ShardTable] = {}
+        self._thread_lock = thread_lock
 
     async def compare_rows(self, load_expander: ExpanderLoader) -> RowComparison:
         await self._load_shards(self._request.compared_indexes)
         tables = [self._tables[shard] for shard in self._request.compared_indexes]
         border = _concatenate_rows(table.border_rows for table in tables)
         rows = _concatenate_rows(table.dropped_rows for table in tables)
-        await self._load_shards(await asyncio.to_thread(self._list_needed_shards, border, rows))
-        kept, dropped = await asyncio.to_thread(self._collect_border_rows)
+        await self._load_shards(await self._run_in_thread(self._list_needed_shards, border, rows))
+        kept, dropped = await self._run_in_thread(self._collect_border_rows)
         fates = await self._match_leaves(rows)
-        omitted_cells = await asyncio.to_thread(self._match_across_borders, rows, fates, kept, dropped)
+        omitted_cells = await self._run_in_thread(self._match_across_borders, rows, fates, kept, dropped)
         distances, is_overruled = np.zeros(len(fates), np.float32), np.zeros(len(fates), np.bool_)
         contradicting_patches: set[int] = set()
         if np.isin(fates, (_UNMATCHED, Fate.REMEASURED, Fate.UNPLANNED, Fate.REMOTE)).any():
-            contradicting_patches = await asyncio.to_thread(
+            contradicting_patches = await self._run_in_thread(
                 self._compare_with_images, await load_expander(), rows, fates, distances, is_overruled
             )
-        pairs = await asyncio.to_thread(find_border_pairs, border, kept, dropped)
+        pairs = await self._run_in_thread(find_border_pairs, border, kept, dropped)
         # A job that returns rows beyond its border would have returned the other object too.
         overlapping = [item.patches[item.dropped_counts > 0] for item in self._tables.values()]
         is_duplicate = np.asarray(np.isin(pairs.patches, np.concatenate(overlapping)).any(axis=0))
@@ -101,10 +115,10 @@ class _TableComparison:
         row_counts = np.concatenate([table.row_counts for table in tables])
         undecided_pairs = await summarize_pairs(
             pairs.select_pairs(~is_duplicate),
-            await asyncio.to_thread(estimate_chance_pairs, row_counts, border, self._order),
-            self._read_leaf,
+            await self._run_in_thread(estimate_chance_pairs, row_counts, border, self._order),
+            self._process_leaves,
         )
-        jobs = await asyncio.to_thread(_summarize_jobs, tables, rows, fates, distances)
+        jobs = await self._run_in_thread(_summarize_jobs, tables, rows, fates, distances)
         jobs["has_contradiction"] = np.isin(jobs["patch"], list(contradicting_patches))
         np.add.at(jobs["overruled_count"], jobs["patch"].searchsorted(rows.job_patches[is_overruled]), 1)
         return RowComparison(
@@ -116,6 +130,11 @@ class _TableComparison:
             unchecked_patch_count=sum(map(_count_unchecked_patches, tables)),
             undecided_pairs=undecided_pairs,
         )
+
+    async def _run_in_thread(self, function: Callable[..., _ResultT], *arguments: object) -> _ResultT:
+        """Threads that take the interpreter lock from each other need up to five times the CPU time."""
+        async with self._thread_lock:
+            return await asyncio.to_thread(function, *arguments)
 
     async def _load_shards(self, shards: list[int]) -> None:
         unread = [shard for shard in shards if shard not in self._manifests]
@@ -129,7 +148,7 @@ class _TableComparison:
                 if shard not in self._request.compared_indexes:  # Saves most of a neighbour's memory.
                     table.dropped_rows = self._select_border_rows(table.dropped_rows)
 
-        await asyncio.to_thread(parse_manifests)
+        await self._run_in_thread(parse_manifests)
 
     def _select_border_rows(self, rows: JobRows) -> JobRows:
         return rows.select_rows(is_beside_border(rows.cells, self._order))
@@ -153,10 +172,16 @@ class _TableComparison:
         table = self._tables.get(self._shards.find_shards(np.array([patch]), self._order).item())
         return table, table.find_job(patch) if table else None
 
-    async def _read_leaf(self, patch: int) -> IntArray:
-        table, job = self._find_job(patch)
-        assert table is not None and job is not None
-        return await read_leaf_cells(self._stores, table.get_leaf_range(job), table.holders)
+    async def _process_leaves(self, patches: IntArray, process: Callable[[int, IntArray], None]) -> None:
+        """Call `process` with the index and the leaf's cells of each of `patches`, in a thread."""
+
+        async def process_leaf(index: int) -> None:
+            table, job = self._find_job(patches.item(index))
+            assert table is not None and job is not None
+            decode_cells = await fetch_leaf_cells(self._stores, table.get_leaf_range(job), table.holders)
+            await self._run_in_thread(lambda: process(index, decode_cells()))
+
+        await process_items(process_leaf, range(len(patches)), MAX_CONCURRENT_LEAVES)
 
     async def _match_leaves(self, rows: JobRows) -> IntArray:
         """Return the fate of each of the dropped `rows`, as far as its owner's leaf tells it."""
@@ -165,7 +190,8 @@ class _TableComparison:
             get_parent_cells(rows.cells, self._order),
         )
 
-        def match_leaf(indexes: IntArray, leaf: IntArray) -> None:
+        def match_leaf(group_index: int, leaf: IntArray) -> None:
+            indexes = groups[group_index]
             for job_rows in _group_indexes(indexes, rows.job_patches):
                 fates[job_rows[find_copies(rows.cells[job_rows], leaf)]] = Fate.COPIED
             inexact = indexes[fates[indexes] == _UNMATCHED]
@@ -181,17 +207,21 @@ class _TableComparison:
                 is_inexact = fates[job_rows] == Fate.REMEASURED
                 fates[job_rows[find_surplus_rows(rows.cells[job_rows], is_inexact, leaf)]] = _UNMATCHED
 
-        async def match_owner(indexes: IntArray) -> None:
+        def needs_leaf(indexes: IntArray) -> bool:
+            """Otherwise set the fates of these rows, which have one owner."""
             table, job = self._find_job(owners.item(indexes[0]))
             if table is None or job is None:
                 fates[indexes] = Fate.UNPLANNED if table else Fate.REMOTE
             elif table.is_excluded[job]:
                 fates[indexes] = Fate.EXCLUDED
-            elif table.row_counts[job]:
-                await asyncio.to_thread(match_leaf, indexes, await self._read_leaf(table.patches.item(job)))
+            else:
+                return bool(table.row_counts[job])
+            return False
 
-        groups = await asyncio.to_thread(lambda: list(_group_indexes(owners.argsort(kind="stable"), owners)))
-        await process_items(match_owner, groups, MAX_CONCURRENT_LEAVES)
+        groups = await self._run_in_thread(
+            lambda: list(filter(needs_leaf, _group_indexes(owners.argsort(kind="stable"), owners)))
+        )
+        await self._process_leaves(np.array([owners[indexes[0]] for indexes in groups]), match_leaf)
         return fates
 
     def _match_across_borders(

@@ -14,7 +14,7 @@ from skyledger.formats.position_samples import (
 from skyledger.plan.arrays import BoolArray, FloatArray, IntArray, expand_ranges
 from skyledger.plan.healpix import NO_CELL
 from skyledger.plan.sphere import ARCSECOND, compute_lengths
-from skyledger.release.collection.partitions import find_neighbors
+from skyledger.release.accounting.neighborhoods import list_neighborhoods, locate_cells
 
 # Machines may round one position into adjacent cells, which are 0.0004 arcseconds wide.
 COPY_RADIUS_ARCSEC = 0.002
@@ -53,9 +53,8 @@ def find_copies(cells: IntArray, candidates: IntArray) -> BoolArray:
 
 def list_surrounding_cells(cells: IntArray) -> IntArray:
     """Return nine cells of `MATCH_ORDER` for each of `cells`, which contain all its possible matches."""
-    parents = get_parent_cells(cells, MATCH_ORDER)[:, None]
-    neighbors = find_neighbors(parents[:, 0], MATCH_ORDER)
-    return np.hstack([parents, np.where(neighbors == NO_CELL, parents, neighbors)])
+    neighborhoods = list_neighborhoods(cells, MATCH_ORDER)
+    return np.where(neighborhoods == NO_CELL, neighborhoods[0], neighborhoods)
 
 
 def find_nearest(
@@ -68,19 +67,27 @@ def find_nearest(
     nearest, nearest_distances = np.full(len(cells), -1), np.full(len(cells), np.inf)
     parents = get_parent_cells(candidates, MATCH_ORDER)
     for first in range(0, len(cells) if len(candidates) else 0, _CHUNK_ROWS):
-        surrounding = list_surrounding_cells(cells[first : first + _CHUNK_ROWS])
-        starts, stops = (parents.searchsorted(surrounding.ravel(), side) for side in ("left", "right"))
-        ranges, others = expand_ranges(starts, np.minimum(stops - starts, _MAX_CELL_CANDIDATES))
-        rows = first + ranges // surrounding.shape[1]
-        offsets = convert_cells_to_vectors(cells[rows]) - convert_cells_to_vectors(candidates[others])
-        distances = compute_lengths(offsets) / ARCSECOND
-        pairs = np.flatnonzero(
-            (distances <= MATCH_RADIUS_ARCSEC) & (not is_allowed or is_allowed(rows, others))
-        )
-        pairs = pairs[np.lexsort((distances[pairs], rows[pairs]))]
-        pairs = pairs[np.diff(rows[pairs], prepend=-1) > 0]
-        nearest[rows[pairs]], nearest_distances[rows[pairs]] = others[pairs], distances[pairs]
+        chunk = cells[first : first + _CHUNK_ROWS]
+        starts, counts = locate_cells(list_neighborhoods(chunk, MATCH_ORDER).ravel(), parents)
+        occupied = np.flatnonzero(counts)
+        ranges, others = expand_ranges(starts[occupied], np.minimum(counts[occupied], _MAX_CELL_CANDIDATES))
+        rows = first + occupied[ranges] % len(chunk)
+        if is_allowed:
+            pairs = np.flatnonzero(is_allowed(rows, others))
+            rows, others = rows[pairs], others[pairs]
+        distances = measure_separations(cells[rows], candidates[others])
+        pairs = np.flatnonzero(distances <= MATCH_RADIUS_ARCSEC)
+        np.minimum.at(nearest_distances, rows[pairs], distances[pairs])
+        pairs = pairs[distances[pairs] == nearest_distances[rows[pairs]]]
+        matched_rows, first_pairs = np.unique(rows[pairs], return_index=True)
+        nearest[matched_rows] = others[pairs[first_pairs]]
     return nearest, nearest_distances
+
+
+def measure_separations(cells: IntArray, other_cells: IntArray) -> FloatArray:
+    """Return the arcseconds between corresponding cells."""
+    vectors = convert_cells_to_vectors(np.concatenate([cells, other_cells]))
+    return compute_lengths(vectors[:, : len(cells)] - vectors[:, len(cells) :]) / ARCSECOND
 
 
 def find_surplus_rows(cells: IntArray, is_inexact: BoolArray, candidates: IntArray) -> IntArray:
@@ -90,12 +97,11 @@ def find_surplus_rows(cells: IntArray, is_inexact: BoolArray, candidates: IntArr
     """
 
     def count_surrounding_rows(centers: IntArray, others: IntArray, order: int) -> IntArray:
-        parents, others = get_parent_cells(centers, order)[:, None], get_parent_cells(others, order)
-        surrounding = np.hstack([parents, find_neighbors(parents[:, 0], order)])
-        counts: IntArray = others.searchsorted(surrounding, "right") - others.searchsorted(surrounding)
-        return np.asarray(counts.sum(axis=1))
+        _, counts = locate_cells(list_neighborhoods(centers, order), get_parent_cells(others, order))
+        return np.asarray(counts.sum(axis=0))
 
-    indexes = np.flatnonzero(is_inexact)
+    if not len(indexes := np.flatnonzero(is_inexact)):
+        return indexes
     counts = count_surrounding_rows(cells[indexes], cells, MATCH_ORDER)
     indexes, counts = indexes[counts > 1], counts[counts > 1]
     # The nine wider cells contain every possible match of a row in the nine narrower ones.

@@ -2,7 +2,7 @@
 
 import asyncio
 import mmap
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
@@ -64,10 +64,10 @@ class ShardTable:
         return job if job < len(self.patches) and self.patches[job] == patch else None
 
 
-async def read_leaf_cells(
+async def fetch_leaf_cells(
     stores: StoreClient, pack_range: tuple[FileRef, int, int], holders: Sequence[str]
-) -> IntArray:
-    """Return the ascending `_healpix_29` of a leaf."""
+) -> Callable[[], IntArray]:
+    """Return a function that blocks to decode the ascending `_healpix_29` of a leaf."""
     pack, offset, size = pack_range
     sparse_file = mmap.mmap(-1, size, mmap.MAP_PRIVATE)  # Only the pages that are written take memory.
 
@@ -97,4 +97,4 @@ async def read_leaf_cells(
         footer_size = get_footer_size(sparse_file[-8:])
         await load_ranges([(size - footer_size, footer_size)])
         await load_ranges(await asyncio.to_thread(locate_index_chunks))
-    return await asyncio.to_thread(decode_cells)
+    return decode_cells
