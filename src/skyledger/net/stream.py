@@ -12,6 +12,7 @@ from typing import cast
 
 import msgspec
 
+from skyledger.config.cluster import Role
 from skyledger.net.expiry import Expiry, describe_certificate
 from skyledger.net.frames import Frame, FrameDecoder, FrameError, FrameKind, encode_prefix
 from skyledger.net.rpc import Identity
@@ -20,6 +21,9 @@ from skyledger.net.validation import INITIAL_HELLO, Hello, PeerValidator
 
 TLS_RECORD_BYTES = 16 << 10
 WRITE_BYTES = 2 << 20  # The unit of encryption. Each one must reacquire the GIL from other threads.
+# A `MemoryBIO` keeps its largest size until the connection ends, and a server has thousands of workers.
+WORKER_WRITE_BYTES = 64 << 10
+READ_BYTES = 32 << 10  # The unit of decryption.
 
 _decode_hello = msgspec.msgpack.Decoder(Hello).decode
 
@@ -48,6 +52,7 @@ class FrameStream(asyncio.Protocol, abc.ABC):
             )
         self._decoder = FrameDecoder()
         self._write_queue: deque[bytes | memoryview] = deque()
+        self._write_bytes = WRITE_BYTES
         self._is_writing_paused = False
         self.queued_bytes = 0
         self.peer: Identity | None = None  # Set by the handshake.
@@ -74,13 +79,13 @@ class FrameStream(asyncio.Protocol, abc.ABC):
             self._loop.call_soon(self._flush_queue)
         prefix = encode_prefix(kind, call_id, name, len(body))
         self.queued_bytes += len(prefix) + len(body)
-        if len(body) <= WRITE_BYTES:
+        if len(body) <= (first_size := self._write_bytes - len(prefix)):
             self._write_queue += (prefix, body)
             return
-        view, first_size = memoryview(body), WRITE_BYTES - len(prefix)
+        view = memoryview(body)
         self._write_queue += (prefix, view[:first_size])
-        for offset in range(first_size, len(body), WRITE_BYTES):
-            self._write_queue.append(view[offset : offset + WRITE_BYTES])
+        for offset in range(first_size, len(body), self._write_bytes):
+            self._write_queue.append(view[offset : offset + self._write_bytes])
 
     def _write_changed_hello(self) -> None:
         """Call before a request, a message or a response. The hello shares that frame's TLS record."""
@@ -119,11 +124,16 @@ class FrameStream(asyncio.Protocol, abc.ABC):
     def data_received(self, data: bytes) -> None:
         if self.close_reason is not None:
             return
-        self._incoming.write(data)
+        view = memoryview(data)
+        records: list[bytes] = []
         try:
-            if self.peer is None:
-                self._advance_handshake()
-            self._handle_input(self._decoder.decode_frames(self._decrypt_records()) if self.peer else [])
+            for offset in range(0, len(data), READ_BYTES):
+                self._incoming.write(view[offset : offset + READ_BYTES])
+                if self.peer is None:
+                    self._advance_handshake()
+                if self.peer is not None:
+                    records += self._decrypt_records()
+            self._handle_input(self._decoder.decode_frames(records) if self.peer else [])
         except (ssl.SSLError, FrameError) as error:
             self._reject_peer(error)
 
@@ -163,6 +173,8 @@ class FrameStream(asyncio.Protocol, abc.ABC):
             pass
         else:
             self.peer, expiry = self._credentials.identify_peer(self._session)
+            if self.peer.role is Role.WORKER:
+                self._write_bytes = WORKER_WRITE_BYTES
             if self._server_identity is None and self.peer.site == self._credentials.identity.site:
                 self._tracked_expiry = expiry
                 self._credentials.expiry_tracker.add_use(expiry)
@@ -183,7 +195,7 @@ class FrameStream(asyncio.Protocol, abc.ABC):
         queue = self._write_queue
         while queue and not self._is_writing_paused and not self.transport.is_closing():
             parts, size = [], 0
-            while queue and size < WRITE_BYTES:
+            while queue and size + len(queue[0]) <= self._write_bytes:
                 parts.append(part := queue.popleft())
                 size += len(part)
             self.queued_bytes -= size

@@ -17,6 +17,10 @@ logger = logging.getLogger(__name__)
 
 PASS_INTERVAL_S = 10.0
 SITE_PASS_INTERVAL_S = 600.0  # Site storage has its own scrub, and may charge for requests.
+# A store with a few gigabytes would otherwise reread them every few minutes, for 1 to 2% of a core.
+MAX_SHORT_PASS_S = 5.0
+PAUSE_RATIO = 10  # The pause after a pass, for each second of it beyond MAX_SHORT_PASS_S.
+MAX_PAUSED_PERIOD_S = 3600.0  # Of a pass and that pause together. A longer pass has none.
 BATCH_BLOCKS = 16
 VERIFIED_FILES_PER_STEP = 256
 BYTES_PER_S = 16 << 20
@@ -34,8 +38,12 @@ async def verify_files(inventory: Inventory, monitors: MonitorGroup) -> None:
 
 
 async def run_scrub(inventory: Inventory, monitors: MonitorGroup, random: Random) -> None:
+    pass_s = 0.0
     while True:
-        await asyncio.sleep(SITE_PASS_INTERVAL_S if inventory.is_site_wide else PASS_INTERVAL_S)
+        min_pause_s = SITE_PASS_INTERVAL_S if inventory.is_site_wide else PASS_INTERVAL_S
+        pause_s = min(PAUSE_RATIO * (pass_s - MAX_SHORT_PASS_S), MAX_PAUSED_PERIOD_S - pass_s)
+        await asyncio.sleep(max(pause_s, min_pause_s))
+        pass_s = 0.0
         with suppress(OSError):  # A listing failed.
             blocks = await inventory.list_blocks()
             random.shuffle(blocks)  # A store that restarts during each pass still covers every block.
@@ -49,7 +57,8 @@ async def run_scrub(inventory: Inventory, monitors: MonitorGroup, random: Random
                     inventory.schedule_sweeps(group)
                 for batch in _split_files(files):
                     await _read_batch(inventory, monitors, batch)
-                    await asyncio.sleep(sum(map(_get_cost, batch)) / BYTES_PER_S)
+                    await asyncio.sleep(batch_s := sum(map(_get_cost, batch)) / BYTES_PER_S)
+                    pass_s += batch_s
 
 
 def _split_files(files: list[FileRef]) -> Iterable[list[FileRanges]]:
