@@ -191,3 +191,11 @@ These were drawn after the last change to the source, and ran at d9d013b1 on idl
 | Seed | 100 | 101 | 102 | 103 | 104 | 105 | 106 | 107 |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | Lower bound / makespan | 0.842 | 0.934 | 0.917 | 0.925 | 0.936 | 0.942 | 0.900 | 0.930 |
+
+## The year after the bug fixes
+
+### Question
+
+The leaders' cost for each block, the keepalives, repair, verification and the workers' cost for each job have each been changed and measured on one machine, which holds a thirtieth of the year.
+It cannot show whether 88,000 blocks and 248 stores still saturate a leader or cause elections (T21, L1), how fast a destroyed site's blocks regain a second site (T26), or whether the new checks of rows and copies hold at that size.
+260 machines are the size of those targets. The first run also destroys a site before publication; the second follows the last large change.
