@@ -1,12 +1,13 @@
-"""CPU time of three leaders' services during a whole campaign, outside the report path.
+"""CPU time of the registry leaders during a whole campaign, at the year's number of blocks and machines.
 
-The services, state machines and message encoding are real, and run in virtual time. Raft, TLS and the stores
-are stubs, so the calls and bytes that would load those are counted instead. No worker exists: each site
-completes its blocks in its queue's order, one entry for each.
+The services, state machines, front ends and message encoding are real, and run in virtual time, in which a
+leader is never overloaded. Raft, TLS and the stores are stubs, so the calls, entries and bytes that would
+load those are counted instead.
 """
 
 import argparse
 import asyncio
+import contextvars
 import gc
 import hashlib
 import time
@@ -14,47 +15,63 @@ from collections import Counter
 from pathlib import Path
 from random import Random
 from typing import Any
-
-from pyroaring import BitMap
+from unittest import mock
 
 from benchmarks.harness import REPOSITORY, load_scaled_scenario
+from benchmarks.leader_workers import Worker
+from benchmarks.scheduler import DirectNetwork
 from skyledger.cli.node import REGISTRY_GC_THRESHOLDS
+from skyledger.config.campaign import CampaignConfig
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
-from skyledger.config.scenario import Scenario
+from skyledger.frontend.server import FrontEnd
 from skyledger.ledger.machine import PROPOSAL_CODEC, LedgerMachine
 from skyledger.net.codec import decode_body, encode_body
 from skyledger.net.expiry import ExpiryTracker
 from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
 from skyledger.plan.builder import build_plan
+from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks
-from skyledger.protocol import ledger, operator, sites, storage
+from skyledger.protocol import frontend, ledger, sites, storage, work
 from skyledger.protocol.files import FileKind, FileRef, Seal, describe_document, hash_manifests
 from skyledger.protocol.records import CampaignSpec
-from skyledger.protocol.work import Completion
 from skyledger.registry.leader.context import LeaderContext
 from skyledger.registry.leader.services import LeaderServices
 from skyledger.registry.machine import RegistryMachine
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.system.clock import get_time
-from tests.simulation.loop import run_simulation
+from tests.simulation.loop import SimulatedLoop, run_simulation
 
 ROUND_TRIP_S = 0.15
+LOCAL_ROUND_TRIP_S = 0.002
 COMMIT_S = 0.01
-BYTES_PER_IMAGE = 170  # In its manifest, and again in its INPUT pack.
-BYTES_PER_PATCH = 440_000
-STORE_BYTES_PER_S = 10e6
+BYTES_PER_JOB = 200  # In its manifest, and again in its INPUT pack.
+BYTES_PER_PATCH = 20_000
+STORE_BYTES_PER_S = 20e6
+PROGRESS_INTERVAL_S = 20
+HANDLERS = {
+    sites.GET_REPORTS.name: lambda services: services.reporter.get_reports,
+    sites.OFFER_BLOCK.name: lambda services: services.controller.receive_offer,
+    storage.SEND_HEARTBEAT.name: lambda services: services.monitor.receive_heartbeat,
+    frontend.RELAY_POLLS.name: lambda services: services.dispatcher.relay_polls,
+    frontend.RELAY_REPORTS.name: lambda services: services.recorder.relay_reports,
+    work.PROBE_LEADER.name: lambda services: services.recorder.answer_probe,
+}
+
+current_leader = contextvars.ContextVar[str | None]("current_leader", default=None)  # A site, or "ledger".
 
 
 class Stubs:
-    """The Raft group, the network and the stores of one site."""
+    """The Raft group, the network and the stores of one site's leader."""
 
     is_leader, term, log_bytes = True, 1, 0
 
     def __init__(self, model: "Model", site: str) -> None:
         self.machine, self.applied_index = RegistryMachine(site), 0
-        self.expiry_tracker = ExpiryTracker(site)
+        self.expiry_tracker, self.health, self.retry_budget = ExpiryTracker(site), {}, None
+        self.validator = mock.Mock(**{"hello.site_incarnation": 0})
         self.received_bytes = Counter[str]()  # By source site.
         self._entries: dict[int, bytes] = {}
-        self._model, self._identity = model, Identity(site, Role.REGISTRY)
+        self._model, self.identity = model, Identity(site, Role.REGISTRY)
 
     def propose(self, data: bytes) -> asyncio.Future:
         def apply_entry() -> None:
@@ -64,6 +81,8 @@ class Stubs:
             if not future.done():
                 future.set_result(result)
 
+        self._model.call_counts["log entries"] += 1
+        self._model.byte_counts["log entries"] += len(data)
         future = asyncio.get_running_loop().create_future()
         asyncio.get_running_loop().call_later(COMMIT_S, apply_entry)
         return future
@@ -71,30 +90,34 @@ class Stubs:
     async def read_entries(self, log_indexes: list[int], _max_bytes: int) -> list[bytes]:
         return [self._entries[index] for index in log_indexes]
 
+    async def wait_for_short_backlog(self) -> None:
+        """Entries are applied after `COMMIT_S`, whatever their number."""
+
+    async def confirm_leadership(self) -> None:
+        """No leader is replaced."""
+
+    def list_stale_nodes(self, _nonces: object) -> list[str]:
+        return []
+
     def is_rerouted(self, *_: object) -> bool:
         return False
 
     async def call(self, target: str, method: Method, request: Any, **_: object) -> Any:
         model = self._model
-        services = model.services[model.cluster.nodes[target].site]
         await asyncio.sleep(ROUND_TRIP_S)
+        services = model.services[model.cluster.nodes[target].site]
         if method is ledger.PROPOSE_COMMAND:
-            return model.apply_proposal(request)
+            return await model.start_task("ledger", model.decide_proposal(request))
         if method is ledger.CONFIRM_POSITION:
             return model.ledger.ledger.sequence
-        if method is operator.GET_NODE_STATUS or target != services.context.node:
+        if method.name not in HANDLERS or target != services.context.node:
             raise RpcError(ErrorCode.NOT_LEADER, f"{target} is a stub")
-        handler = (
-            services.reporter.get_reports
-            if method is sites.GET_REPORTS
-            else services.controller.receive_offer
-        )
-        return await model.call_handler(handler, self._identity, method, request)
+        return await model.call_leader(services.context.site, self.identity, method, request)
 
     async def seal_block(self, request: storage.SealRequest) -> Seal:
         self._model.call_counts["store.seal"] += 1
         digest = hashlib.sha256(str(request.block).encode()).digest()
-        size = request.job_count * BYTES_PER_IMAGE
+        size = request.job_count * BYTES_PER_JOB
         await self._wait_for_store(size)
         manifest = FileRef(request.campaign, request.block, request.epoch, FileKind.MANIFEST, digest, size)
         pack_sizes = (0, request.job_count * BYTES_PER_PATCH) if request.stage.has_catalog else (size, 0)
@@ -108,9 +131,8 @@ class Stubs:
             self._model.call_counts[f"store.ensure_block_replicas, {files.options.purpose}"] += 1
             size = 0
             if files.options.purpose != storage.Purpose.REPAIR:
-                job_count = files.manifest.size // BYTES_PER_IMAGE
-                size = job_count * (BYTES_PER_PATCH if FileKind.PUBLISHED in files.kinds else BYTES_PER_IMAGE)
-                self.received_bytes[files.options.sites[0]] += size
+                size = files.manifest.size * (1 + len(files.kinds))
+                self.received_bytes[files.options.holder_sites[0]] += size
             await self._wait_for_store(size)
         return [storage.Availability.HELD] * len(blocks)
 
@@ -118,124 +140,177 @@ class Stubs:
         await asyncio.sleep((0.1 + size / STORE_BYTES_PER_S) * self._model.random.lognormvariate(0, 0.5))
 
 
+class StoreLink:
+    """Stands in for the `LeaderClient` of a site's stores."""
+
+    def __init__(self, model: "Model", site: str) -> None:
+        self._model, self._identity = model, Identity(site, Role.STORE)
+
+    async def call(self, method: Method, request: Any, **_: object) -> Any:
+        await asyncio.sleep(LOCAL_ROUND_TRIP_S)
+        return await self._model.call_leader(self._identity.site, self._identity, method, request)
+
+    call_once = call
+
+
 class Model:
-    def __init__(self, scenario: Scenario, options: argparse.Namespace) -> None:
-        config, plan = scenario.campaign, build_plan(scenario.campaign)
-        self._options = options
-        self._shares = {site: share / sum(config.shares.values()) for site, share in config.shares.items()}
+    def __init__(
+        self, config: CampaignConfig, graph: BlockGraph, pipeline: PipelineSpec, options: argparse.Namespace
+    ) -> None:
+        self._options, self._graph = options, graph
+        shares = {site: share / sum(config.shares.values()) for site, share in config.shares.items()}
         self.cluster = ClusterConfig(
             {
                 site: SiteConfig(
                     tuple(f"{site}-r{index}:1" for index in range(3)),
-                    tuple(f"{site}-s{index}:1" for index in range(round(share * options.stores))),
+                    tuple(f"{site}-s{index}:1" for index in range(round(share * options.machines))),
                 )
-                for site, share in self._shares.items()
+                for site, share in shares.items()
             }
         )
         self.ledger, self.random = LedgerMachine(), Random(0)
         self.services: dict[str, LeaderServices] = {}
         self.call_counts, self.byte_counts = Counter[str](), Counter[str]()
+        self.cpu_seconds, self.longest_steps_s = Counter[str](), Counter[str]()  # By `current_leader`.
+        self._busy_seconds = Counter[str]()
+        self._contexts = {name: contextvars.Context() for name in (*shares, "ledger")}
+        for name, context in self._contexts.items():
+            context.run(current_leader.set, name)
         plan_file, policy = describe_document(config.name, b""), config.policy.build_spec()
-        spec = CampaignSpec(config.name, plan_file, plan.graph, plan.pipeline, policy, config.shares)
-        command = ledger.CreateCampaign(spec, assign_blocks(plan.graph, config.shares))
-        self.apply_proposal(ledger.Proposal(scenario.sites[0], 0.0, command))
+        spec = CampaignSpec(config.name, plan_file, graph, pipeline, policy, config.shares)
+        command = ledger.CreateCampaign(spec, assign_blocks(graph, config.shares))
+        self._apply_proposal(ledger.Proposal(next(iter(shares)), 0.0, command))
 
-    def apply_proposal(self, proposal: ledger.Proposal) -> ledger.Decision:
+    def start_task(self, leader: str, coroutine: Any) -> asyncio.Task:
+        return asyncio.get_running_loop().create_task(coroutine, context=self._contexts[leader].copy())
+
+    async def decide_proposal(self, proposal: ledger.Proposal) -> ledger.Decision:
+        return self._apply_proposal(proposal)
+
+    def _apply_proposal(self, proposal: ledger.Proposal) -> ledger.Decision:
         self.call_counts[ledger.PROPOSE_COMMAND.name] += 1
         return self.ledger.apply(self.ledger.ledger.sequence + 1, PROPOSAL_CODEC.encode(proposal))
 
-    async def call_handler(self, handler: Any, caller: Identity, method: Method, request: Any) -> Any:
+    async def call_leader(self, site: str, caller: Identity, method: Method, request: Any) -> Any:
+        async def handle_call() -> bytes:
+            handler = HANDLERS[method.name](self.services[site])
+            return encode_body(await handler(caller, decode_body(memoryview(body), method.request_type)))
+
         body = encode_body(request)
-        reply = await handler(caller, decode_body(memoryview(body), method.request_type))
+        reply = await self.start_task(site, handle_call())
         self.call_counts[method.name] += 1
-        self.byte_counts[method.name] += len(body) + len(body := encode_body(reply))
-        # A store's decoding is no cost of a leader.
-        return reply if caller.role == Role.STORE else decode_body(memoryview(body), method.reply_type)
+        self.byte_counts[method.name] += len(body) + len(reply)
+        # The stores need nothing of the reply but its sequence, and decoding it would take most of a run.
+        if method is storage.SEND_HEARTBEAT:
+            return self.services[site].context.machine
+        return decode_body(memoryview(reply), method.reply_type)
 
-    async def run_campaign(self) -> dict[str, float]:
-        tasks, campaign = asyncio.get_running_loop(), self.ledger.ledger.latest_campaign
-        started_at, completers = time.process_time(), []
-        for site in self._shares:
-            stubs, node = Stubs(self, site), self.cluster.list_nodes(site, Role.REGISTRY)[0]
-            context = LeaderContext(node, site, 1, self.cluster, stubs, stubs, stubs.machine, stubs, tasks)
-            self.services[site] = services = LeaderServices(context, self.ledger)
-            stubs.on_ledger_change = self.ledger.on_change
-            completers.append(tasks.create_task(self._complete_blocks(services)))
-            for store in self.cluster.list_nodes(site, Role.STORE):
-                tasks.create_task(self._send_heartbeats(services, store))
-        self.ledger.on_change = lambda: [
-            each.context.group.on_ledger_change() for each in self.services.values()
-        ]
-        sealed_counts, done_at = [], 0.0
-        while not campaign.is_complete:
-            await asyncio.sleep(1.0)
-            site_campaigns = [each.context.machine.latest_campaign for each in self.services.values()]
-            sealed_counts.append(max(campaign.count_jobs(each.progress) for each in site_campaigns))
-            done_at = done_at if all(task.done() for task in completers) else get_time()
-        return {
-            "CPU seconds of all leaders": time.process_time() - started_at,
-            "virtual seconds": get_time(),
-            "  after the last job": get_time() - done_at,
-            "mean of the most unaccepted jobs at a site, millions": sum(sealed_counts)
-            / len(sealed_counts)
-            / 1e6,
-        }
+    async def run_campaign(self) -> None:
+        run_handle = SimulatedLoop.run_handle
 
-    async def _complete_blocks(self, services: LeaderServices) -> None:
-        async def complete_block(block: int) -> None:
-            while (inputs := campaign.get_inputs(block)) is None:
-                await asyncio.sleep(2.0)
-            jobs = BitMap(range(campaign.graph.job_counts[block])).serialize()
-            await context.commit_entry(
-                Completion(campaign.name, block, 1, jobs, hash_manifests(inputs), 0, [], b"")
-            )
+        def time_handle(loop: SimulatedLoop, handle: Any) -> bool:
+            if (leader := handle.context.get(current_leader)) is None:
+                return run_handle(loop, handle)
+            started_at = time.perf_counter()
+            has_run = run_handle(loop, handle)
+            self.cpu_seconds[leader] += (duration_s := time.perf_counter() - started_at)
+            self.longest_steps_s[leader] = max(self.longest_steps_s[leader], duration_s)
+            return has_run
 
-        name = services.context.machine.latest_campaign.name
-        while (scheduler := services.dispatcher.get_scheduler(name)) is None or scheduler.queue.is_rebuilding:
-            await asyncio.sleep(0.1)
-        context, campaign = services.context, scheduler.campaign
-        jobs_per_s = self._options.jobs_per_s * self._shares[context.site]
-        async with asyncio.TaskGroup() as tasks:
-            for block in list(scheduler.queue.ranks):
-                await asyncio.sleep(campaign.graph.job_counts[block] / jobs_per_s)
-                tasks.create_task(complete_block(block))
+        with mock.patch.object(SimulatedLoop, "run_handle", time_handle):
+            for site in self.cluster.sites:
+                await self.start_task(site, self._start_leader(site))
+                self._start_machines(site)
+            self.ledger.on_change = lambda: [
+                each.context.group.on_ledger_change() for each in self.services.values()
+            ]
+            campaign = self.ledger.ledger.latest_campaign
+            while not campaign.is_complete and get_time() < self._options.seconds:
+                cpu_seconds, busy_seconds = self.cpu_seconds.copy(), self._busy_seconds.copy()
+                for _ in range(PROGRESS_INTERVAL_S):
+                    await asyncio.sleep(0.0 if campaign.is_complete else 1.0)
+                self._print_progress(self.cpu_seconds - cpu_seconds, self._busy_seconds - busy_seconds)
+        self._print_totals()
 
-    async def _send_heartbeats(self, services: LeaderServices, store: str) -> None:
-        context, sequence = services.context, 0
+    def _print_totals(self) -> None:
+        for name, seconds in self.cpu_seconds.items():
+            print(f"{name}: {seconds:.1f} CPU seconds, longest step {self.longest_steps_s[name]:.2f} s")
+        for name, count in sorted(self.call_counts.items()):
+            size = f", {self.byte_counts[name] / 1e6:,.0f} MB" if name in self.byte_counts else ""
+            print(f"{name}: {count:,}{size}")
+
+    def _print_progress(self, cpu_seconds: Counter[str], busy_seconds: Counter[str]) -> None:
+        campaign, slot_seconds = (
+            self.ledger.ledger.latest_campaign,
+            self._options.machines * PROGRESS_INTERVAL_S,
+        )
+        cores = " ".join(f"{cpu_seconds[name] / PROGRESS_INTERVAL_S:.2f}" for name in self._contexts)
+        stages = ", ".join(f"{name} {value / slot_seconds:.0%}" for name, value in busy_seconds.items())
+        print(
+            f"{get_time():4.0f} s: leaders' cores {cores}; {len(campaign.accepted_blocks):,} accepted; "
+            f"{campaign.moved_job_counts.total() / 1e6:.0f}M jobs moved; slots: {stages}",
+            flush=True,
+        )
+
+    async def _start_leader(self, site: str) -> None:
+        stubs, node = Stubs(self, site), self.cluster.list_nodes(site, Role.REGISTRY)[0]
+        tasks = asyncio.get_running_loop()
+        context = LeaderContext(node, site, 1, self.cluster, stubs, stubs, stubs.machine, stubs, tasks)
+        self.services[site] = LeaderServices(context, self.ledger)
+        stubs.on_ledger_change = self.ledger.on_change
+
+    def _start_machines(self, site: str) -> None:
+        tasks, link = asyncio.get_running_loop(), StoreLink(self, site)
+        holders = dict.fromkeys(self.cluster.list_nodes(site, Role.REGISTRY)[1:], 0)
+        for store in self.cluster.list_nodes(site, Role.STORE):
+            network = DirectNetwork()
+            network.expiry_tracker = ExpiryTracker(site)
+            slowdown = self._options.slowdown * self.random.uniform(0.7, 1.3)
+            worker = Worker(f"{store}-worker", network, self._graph, holders, self._busy_seconds, slowdown)
+            tasks.create_task(FrontEnd(store, network, link, self.random).run())
+            tasks.create_task(worker.run())
+            tasks.create_task(self._send_heartbeats(link, self.services[site].context, store))
+
+    async def _send_heartbeats(self, link: StoreLink, context: LeaderContext, store: str) -> None:
         interval_s = storage.compute_heartbeat_interval(len(self.cluster.sites[context.site].stores))
-        caller, handler = Identity(context.site, Role.STORE), services.monitor.receive_heartbeat
+        sequence = token = 0
         await asyncio.sleep(self.random.uniform(0, interval_s))
         while not (store.endswith("-0") and get_time() > self._options.store_loss_at_s):
             links = {
                 site: storage.LinkCounters(0, context.stores.received_bytes[site])
                 for site in context.other_sites
             }
-            heartbeat = storage.StoreHeartbeat(store, 1, sequence, True, 0, links)
-            sequence = (
-                await self.call_handler(handler, caller, storage.SEND_HEARTBEAT, heartbeat)
-            ).ledger_sequence
+            heartbeat = storage.StoreHeartbeat(store, 1, sequence, True, 0, links, history_token=token)
+            machine = await link.call(storage.SEND_HEARTBEAT, heartbeat)
+            sequence, token = machine.ledger.sequence, machine.history_token
             await asyncio.sleep(interval_s + self.random.uniform(0, 0.5))
 
 
-def main() -> None:
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
     add("--scenario", type=Path, default=REPOSITORY / "scenarios/year.toml", help="its faults are ignored")
     add("--scale", type=float, default=1.0, help="factor on the exposure count and the sky area")
-    add("--stores", type=int, default=1000, help="at all sites together")
-    add("--jobs-per-s", type=float, default=1.6e6, help="at all sites together")
+    add("--machines", type=int, default=248, help="at all sites together, each with a store and a worker")
+    add("--slowdown", type=float, default=1.0, help="factor on the duration of each job")
+    add("--seconds", type=float, default=float("inf"), help="virtual time at which the run ends early")
     add("--store-loss-at-s", type=float, default=float("inf"), help="when each site loses a store")
-    options = parser.parse_args()
-    model = Model(load_scaled_scenario(options.scenario, options.scale), options)
+    return parser.parse_args()
+
+
+def run_model(model: Model) -> None:
     gc.freeze()
     gc.set_threshold(*REGISTRY_GC_THRESHOLDS)
-    for name, value in run_simulation(model.run_campaign()).items():
-        print(f"{name}: {value:.1f}")
-    for name, count in sorted(model.call_counts.items()):
-        size = f", {model.byte_counts[name] / 1e6:,.0f} MB" if name in model.byte_counts else ""
-        print(f"{name}: {count:,} calls{size}")
+    run_simulation(model.run_campaign())
+
+
+def main() -> None:
+    options = parse_options()
+    config = load_scaled_scenario(options.scenario, options.scale).campaign
+    plan = build_plan(config)
+    run_model(Model(config, plan.graph, plan.pipeline, options))
 
 
 if __name__ == "__main__":
