@@ -80,6 +80,20 @@ def test_barrier_input_is_fetched_without_its_input_packs():
     assert (lease.block, lease.inputs) == (FIT, [seal.manifest for seal in seals])
 
 
+@pytest.mark.parametrize("step", [1, -1])
+def test_each_barrier_input_is_checked_a_constant_number_of_times(monkeypatch, step):
+    site = build_site(remote_stages=("calibrate", "summarize"))
+    accept_stages(site, "calibrate", "summarize")
+    get_manifest = Mock(wraps=site.campaign.get_barrier_manifest)
+    monkeypatch.setattr(site.campaign, "get_barrier_manifest", get_manifest)
+    *blocks, last_block = BLOCKS["summarize"][::step]
+    for block in blocks:
+        site.apply_entry(Receipt(site.campaign.ledger.records[block].seal, NORTHMOOR, has_inputs=False))
+    assert len(blocks) > 3 and get_manifest.call_count <= 2 * len(blocks) and site.poll_work("a", 1) == []
+    site.apply_entry(Receipt(site.campaign.ledger.records[last_block].seal, NORTHMOOR, has_inputs=False))
+    assert [lease.block for lease in site.poll_work("a", 1)] == [FIT]
+
+
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_readers_of_the_fit_are_opened_one_at_a_time(has_failover):
     site = build_site()

@@ -32,7 +32,7 @@ _allows_leases = DispatchMachine._allows_leases
 _apply_site_change = membership.apply_change
 _close_downstream = rules.close_downstream
 _describe_lease = LeasePreparer._describe_lease
-_has_barrier_inputs = SiteCampaign.has_barrier_inputs
+_find_missing_barrier_input = SiteCampaign.find_missing_barrier_input
 _describe_retention = retention.describe_retention
 _find_prune_refusal = actions._find_prune_refusal
 _get_readable_manifest = SiteCampaign.get_readable_manifest
@@ -150,12 +150,12 @@ def _await_local_inputs(campaign, site):
     )
 
 
-def _wait_for_whole_phases(campaign, block):
+def _wait_for_whole_phases(campaign, block, min_source=0):
     graph = campaign.graph
     earlier = (each for each in range(graph.block_count) if graph.get_phase(each) < graph.get_phase(block))
-    return all(campaign.ledger.records[each].seal for each in earlier) and _has_barrier_inputs(
-        campaign, block
-    )
+    if all(campaign.ledger.records[each].seal for each in earlier):
+        return _find_missing_barrier_input(campaign, block, min_source)
+    return graph.barrier_inputs[block][0]
 
 
 def _run_jobs_without_inputs(*arguments):
@@ -263,7 +263,7 @@ MUTATIONS = {
         "skyledger.registry.scheduling.balancing.find_awaited_blocks": _await_local_inputs,
         "skyledger.registry.scheduling.balancing.Balancer._select_extra_blocks": lambda *_: BitMap(),
     },
-    "no_r23_own_inputs": {f"{_SITE_CAMPAIGN}.has_barrier_inputs": _wait_for_whole_phases},
+    "no_r23_own_inputs": {f"{_SITE_CAMPAIGN}.find_missing_barrier_input": _wait_for_whole_phases},
     "no_r23_exclusion": {
         "skyledger.worker.preparation.LeasePreparer._describe_lease": _run_jobs_without_inputs
     },

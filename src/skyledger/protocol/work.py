@@ -188,6 +188,7 @@ class PollReply(Message, frozen=True):
     slot_quota: int | None = None  # The slots that the campaign's jobs may occupy. None means all.
     # One part for each further running campaign, without a `pipeline`. The worker ends any other campaign.
     others: tuple["PollReply", ...] = ()
+    poll_delay_s: float = 0.0  # The worker waits this much longer before each poll that is not urgent.
 
 
 class FrontEndReply(Message, frozen=True):

@@ -1,5 +1,6 @@
 """One site's part of one campaign."""
 
+import bisect
 import itertools
 from collections import Counter
 from collections.abc import Sequence
@@ -118,7 +119,8 @@ class SiteCampaign:
 
     def has_assigned_reader(self, block: int) -> bool:
         readers = itertools.chain(self.graph.readers[block], self.graph.barrier_readers[block])
-        return any(map(self.is_assigned, readers))
+        owned = self.ledger.unaccepted_blocks[self.site]
+        return any(map(self.is_assigned, filter(owned.__contains__, readers)))
 
     def select_needed_jobs(self, block: int, epoch: int, jobs: BitMap) -> BitMap:
         """Return those of `jobs` for which the site would accept an outcome under `epoch`."""
@@ -201,7 +203,13 @@ class SiteCampaign:
         return self.get_barrier_manifest(source)
 
     def has_barrier_inputs(self, block: int) -> bool:
-        return all(map(self.get_barrier_manifest, self.graph.barrier_inputs[block]))
+        return self.find_missing_barrier_input(block) is None
+
+    def find_missing_barrier_input(self, block: int, min_source: int = 0) -> int | None:
+        """Return the lowest barrier input of `block`, from `min_source` on, that is not readable here."""
+        sources = self.graph.barrier_inputs[block]
+        remaining = map(sources.__getitem__, range(bisect.bisect_left(sources, min_source), len(sources)))
+        return next(itertools.filterfalse(self.get_barrier_manifest, remaining), None)
 
     def get_inputs(self, block: int) -> list[FileRef] | None:
         """Return the manifests that `block` reads, by ascending block, or None until all are readable."""

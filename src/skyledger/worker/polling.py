@@ -36,6 +36,7 @@ class Poller:
         self._open_poll: PollRequest | None = None
         self._target = front_end.target  # The front end that has the open poll.
         self.hold_s = MIN_HOLD_S
+        self._poll_delay_s = 0.0  # From the leader's latest reply.
         self._timeout_factor = 1.0
         self.site_accepts_results = False
         self._calls: dict[asyncio.Task[FrontEndReply], int] = {}  # The sequence of each unanswered call.
@@ -44,8 +45,11 @@ class Poller:
         self._wakeup = asyncio.Event()
 
     def request_poll(self, interval_s: float = MIN_POLL_INTERVAL_S) -> None:
-        """Send any change of the worker's state once the open poll is `interval_s` old."""
-        due_at = self._sent_at + interval_s
+        """Send any change of the worker's state once the open poll is `interval_s` old.
+
+        Unless that is 0, the leader's `poll_delay_s` is added to it.
+        """
+        due_at = self._sent_at + (interval_s + self._poll_delay_s if interval_s else 0.0)
         if due_at <= get_time():
             self._wakeup.set()
         elif self._revision_timer is None or due_at < self._revision_due_at:
@@ -77,6 +81,8 @@ class Poller:
             self._set_timeout_factor(self.hold_s / MIN_HOLD_S, response.down_stores)
             if response.reply:
                 self._open_poll = None
+                replies = response.reply, *response.reply.others
+                self._poll_delay_s = min(part.poll_delay_s for part in replies)
                 apply_reply(response.reply)
             if response.reply and any(part.leases for part in (response.reply, *response.reply.others)):
                 # In a large fleet, wait for the previous job's report too, so that one poll covers both.

@@ -22,7 +22,7 @@ from skyledger.registry.leader.errors import ErrorReporter
 from skyledger.registry.leader.rejoin_gate import RejoinGate
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
-from skyledger.system.clock import wait_for_event
+from skyledger.system.clock import get_time, wait_for_event
 from skyledger.system.concurrency import raise_lost_cancellation
 from skyledger.system.events import EventSource
 
@@ -55,6 +55,7 @@ class LeaderContext:
         self.gate = RejoinGate(self.site, is_closed=self.is_rejoining)
         self._batch_lock = asyncio.Lock()
         self._turn_item_count = 0
+        self.commit_interval_s = 0.0  # See `Pace`.
         self._term_timeouts: dict[asyncio.Timeout, None] = {}
         self.errors = ErrorReporter(self.node)
         self.problem_sources.append(self.errors.find_problems)
@@ -97,6 +98,11 @@ class LeaderContext:
                 self._turn_item_count = 0
                 await asyncio.sleep(0)
         self._check_term()
+
+    async def wait_for_group_commit(self) -> None:
+        """Entries that are proposed together share one write, one fsync and one message to each follower."""
+        if self.commit_interval_s:
+            await asyncio.sleep(-get_time() % self.commit_interval_s)
 
     def observe_entries(self, observer: Callable[[Entry], None]) -> None:
         """Call `observer` after each entry is applied. Its exceptions do not reach Raft."""

@@ -201,6 +201,7 @@ class Dispatcher:
                     can_checkpoint=self._link.is_fresh,
                     free_bytes=self._stores.compute_free_bytes(),
                 )
+            self._context.commit_interval_s = self._machine.pace.commit_interval_s
             changes = (WorkerChange(name, False) for name in self._machine.list_departed_front_ends())
             await asyncio.gather(*map(self._context.commit_entry, changes))
         return TICK_INTERVAL_S

@@ -36,12 +36,12 @@ class OutcomeRecorder:
 
     async def relay_reports(self, _caller: Identity, requests: list[ReportRequest]) -> list[ReportResult]:
         """An invalid report is refused by itself."""
-        if (
-            len(requests) < MAX_BATCH_SIZE
-            and (interval_s := self._get_batch_interval()) >= MIN_GROUP_INTERVAL_S
-        ):
-            # All front ends' batches then share one write, one fsync and one message to each follower.
-            await asyncio.sleep(-get_time() % (interval_s / GROUPS_PER_BATCH_INTERVAL))
+        if len(requests) < MAX_BATCH_SIZE:
+            if (interval_s := self._get_batch_interval()) >= MIN_GROUP_INTERVAL_S:
+                # All front ends' batches then share one write, one fsync and one message to each follower.
+                await asyncio.sleep(-get_time() % (interval_s / GROUPS_PER_BATCH_INTERVAL))
+            else:
+                await self._context.wait_for_group_commit()
         await self._context.wait_for_batch_turn(len(requests))
         reports, refusals = {}, {}
         for index, request in enumerate(requests):

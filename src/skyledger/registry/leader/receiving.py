@@ -26,7 +26,7 @@ from skyledger.system.events import EventSource
 
 MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
 SLOW_TRANSFER_S = 2.0
-SCAN_INTERVAL_S = 0.01
+SCAN_INTERVAL_S = 0.05
 MAX_SLOW_TRANSFERS = 3
 BLOCKS_PER_SCAN_STEP = 4096  # About 10 ms.
 
@@ -72,7 +72,9 @@ class Receiver:
     def start(self, reports_received: EventSource[()]) -> None:
         """Another site's report can show that it has lost its copy of a block."""
         entry_applied = self._context.watch_entries(LedgerDelta, Receipt)
-        self._context.run_on_events(self._fetch_missing_blocks, entry_applied, reports_received)
+        self._context.run_on_events(
+            self._fetch_missing_blocks, entry_applied, reports_received, min_interval_s=SCAN_INTERVAL_S
+        )
 
     def list_missing_inputs(self, campaign: str) -> list[FileRef] | None:
         """Return the accepted blocks that this site's jobs wait for, or None during a long scan."""
@@ -149,6 +151,7 @@ class Receiver:
                 campaign, seal, purpose, priority, with_inputs=offer.with_inputs
             )
             if result == Availability.HELD:
+                await self._context.wait_for_group_commit()
                 await self._context.commit_entry(Receipt(seal, campaign.site, offer.with_inputs))
             else:
                 self._record_failure(purpose, offer, FAILURE_CAUSES[result])
@@ -205,7 +208,15 @@ class Receiver:
         if campaign.name not in self._underreplicated:
             return ledger.accepted_blocks.copy()
         changed = [record.block for record in ledger.list_changed_records(self._scanned_sequence)]
-        return [*changed, *itertools.chain.from_iterable(map(campaign.graph.all_inputs.__getitem__, changed))]
+        owned, sources = ledger.unaccepted_blocks[campaign.site], list[int]()
+        queues = [queue for queue in self._missing.values() if queue]
+        for block in changed:
+            inputs = campaign.graph.all_inputs[block]
+            if block in owned:
+                sources += inputs
+            else:  # A reader that is accepted, or is another site's, can only end a need for its inputs.
+                sources += (item for queue in queues for item in inputs if (campaign.name, item) in queue)
+        return changed + sources
 
     def _classify_block(self, campaign: SiteCampaign, record: BlockRecord) -> None:
         """Put an accepted block that this site should hold, and does not, at the end of its queue."""

@@ -80,6 +80,7 @@ class Sealer:
                     logger.warning("block %d lost every copy of some rows: %s", block, error)
                     await self._redo_block(campaign, block, epoch)
                 raise
+        await self._context.wait_for_group_commit()
         await self._context.commit_entry(BlockSealed(seal))
 
     async def _redo_block(self, campaign: SiteCampaign, block: int, epoch: int) -> None:

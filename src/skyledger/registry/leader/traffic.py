@@ -32,7 +32,9 @@ class TrafficCounter:
         totals = dict(earlier)
         for site, counters in heartbeat.links.items():
             counts = asdict(counters) | {_BACKLOG: 0, _RELAYED: heartbeat.relayed_bytes.get(site, 0)}
-            totals[site] = dict(Counter(earlier.get(site)) + Counter(counts))
+            for name, count in earlier.get(site, {}).items():
+                counts[name] = counts.get(name, 0) + count
+            totals[site] = {name: count for name, count in counts.items() if count > 0}
         self._stores[heartbeat.store] = StoreTraffic(tokens, earlier, totals)
         self._links[heartbeat.store] = heartbeat.links
 

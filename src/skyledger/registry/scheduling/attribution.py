@@ -205,6 +205,8 @@ class FailureAttributor:
 
     def list_active_stages(self, machine: str) -> list[str]:
         """Return the stages for which `machine` may need a probe or a confirmation."""
+        if not (self._confirmable_jobs or self.machines.has_suspects):
+            return []
         can_avoid = len(self._leases.machines) > 1
         return [
             stage

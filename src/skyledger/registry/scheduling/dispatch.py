@@ -20,12 +20,14 @@ from skyledger.registry.entries import Entry, PlanHeld
 from skyledger.registry.machine import RegistryMachine
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
 from skyledger.registry.scheduling.offers import CampaignDispatch
+from skyledger.registry.scheduling.pacing import Pace
 from skyledger.registry.scheduling.sessions import Session, SessionTable
 from skyledger.registry.scheduling.shares import SlotShares, limit_quota
 from skyledger.registry.scheduling.silence import SILENCE_GRACE_PERIOD_S, SilentSlots
 from skyledger.registry.validation import validate_poll
 
 REVIEWS_PER_TICK = 512
+TICKS_PER_SLOW_ROUND = 4  # At a slow pace, each worker is also reviewed at its own frequent polls.
 OFFERS_PER_STEP = 64  # The event loop must also send Raft's heartbeats.
 
 States = list[tuple[CampaignDispatch, WorkerState]]  # Each running campaign, with its record of one worker.
@@ -57,6 +59,11 @@ class DispatchMachine:
     @property
     def knows_all_leases(self) -> bool:
         return not self.sessions.awaited_front_ends
+
+    @property
+    def pace(self) -> Pace:
+        """The fastest that any campaign needs."""
+        return min((item.scheduler.pace for item in self.campaigns.values()), default=Pace())
 
     @property
     def has_offers(self) -> bool:
@@ -105,8 +112,11 @@ class DispatchMachine:
             return
         if not self._unreviewed_workers:
             self._start_review_round()
-        workers = list(filter(self._is_known, self._unreviewed_workers[-REVIEWS_PER_TICK:]))
-        del self._unreviewed_workers[-REVIEWS_PER_TICK:]
+        review_count = REVIEWS_PER_TICK
+        if self.pace.poll_delay_s:
+            review_count = min(review_count, len(self.workers.workers) // TICKS_PER_SLOW_ROUND + 1)
+        workers = list(filter(self._is_known, self._unreviewed_workers[-review_count:]))
+        del self._unreviewed_workers[-review_count:]
         # Late workers come last, so that `offer_work` gives their jobs to the best of all idle workers.
         workers.sort(key=lambda worker: (worker.late_since is not None, worker.offer_rank))
         for scheduler in schedulers:

@@ -36,7 +36,10 @@ class _Jobs(NamedTuple):
     resources: Resources = NO_RESOURCES
 
     def select_first(self, job_count: int) -> "_Jobs":
-        return _Jobs(self.block, self.jobs[:job_count], self.attempt, self.resources)
+        jobs = self.jobs.copy()  # A slice would visit each job, and lose the encoding as runs.
+        if job_count < len(jobs):
+            jobs.remove_range(jobs[job_count], jobs.max() + 1)
+        return _Jobs(self.block, jobs, self.attempt, self.resources)
 
 
 @dataclass(slots=True)
@@ -133,7 +136,7 @@ class GrantBuilder:
                     if reader_quota <= 0:
                         return
                 elif not large_job and is_occupied(
-                    self.worker, self.budget.durations, self.queue.max_job_bytes
+                    self.worker, self.budget.durations, self.queue.max_job_bytes, self.budget.max_horizon_s
                 ):
                     return  # Selecting jobs only to find no room for them is a fifth of a poll's cost.
             elif selected.resources == NO_RESOURCES:

@@ -44,6 +44,10 @@ class MachineTable:
         self._may_lack_machines = any(campaign.state.job_seconds)
         self._first_tick_at: float | None = None
 
+    @property
+    def has_suspects(self) -> bool:
+        return any(self._suspects.values())
+
     def get_health(self, machine: str, stage: str) -> MachineHealth:
         if machine not in self._health:
             self._health[machine] = defaultdict(MachineHealth)

@@ -58,6 +58,7 @@ class CampaignDispatch:
             recalled_lease_ids=self.scheduler.list_recalled_leases(worker, now) if has_leases else (),
             file_check=self.leases.evidence.get_unsent_check(part),
             slot_quota=worker.slot_quota,
+            poll_delay_s=self.scheduler.pace.poll_delay_s,
         )
 
     def add_idle_worker(self, worker: WorkerState) -> None:

@@ -52,9 +52,8 @@ class RunQueue:
         self.space = SpaceBudget(campaign)
         # The blocks whose acceptance frees space, by rank. Accepted ones are removed when they come first.
         self._final_blocks: deque[int] = deque()
-        self._barrier_blocks: set[int] = (
-            set()
-        )  # The assigned blocks that lack an input from an earlier phase.
+        # By assigned block that lacks inputs from an earlier phase: the one whose arrival is checked.
+        self._barrier_blocks: dict[int, int] = {}
         self.deferred_jobs: dict[int, BitMap] = {}  # By block.
         self._unreadable_blocks: set[int] = set()  # Being repaired, so their readers cannot run.
         self.ranks: dict[int, int] = {}
@@ -233,17 +232,24 @@ class RunQueue:
 
     def check_barrier_readers(self, blocks: Iterable[int]) -> None:
         """Call when `blocks` may have become readable for later phases."""
-        if self._barrier_blocks:
-            self.check_barriers(set().union(*map(self._graph.barrier_readers.__getitem__, blocks)))
+        if awaited := self._barrier_blocks:
+            readers = self._graph.barrier_readers
+            self.check_barriers(
+                [reader for block in blocks for reader in readers[block] if awaited.get(reader) == block]
+            )
 
-    def check_barriers(self, blocks: set[int] | None = None) -> None:
-        """Queue those of `blocks`, by default all, whose last barrier input has arrived."""
-        if not self.is_rebuilding:  # A rebuild ends with this call.
-            waiting = self._barrier_blocks if blocks is None else self._barrier_blocks & blocks
-            for block in sorted(
-                filter(self._campaign.has_barrier_inputs, waiting), key=self.ranks.__getitem__
-            ):
-                self.add_ready_block(block)
+    def check_barriers(self, blocks: Iterable[int] | None = None) -> None:
+        """Queue those of `blocks`, by default all that wait, whose last barrier input has arrived."""
+        if self.is_rebuilding:  # A rebuild ends with this call.
+            return
+        awaited, ready = self._barrier_blocks, []
+        for block in list(awaited) if blocks is None else blocks:
+            if (source := self._campaign.find_missing_barrier_input(block, awaited[block])) is None:
+                ready.append(block)
+            else:
+                awaited[block] = source
+        for block in sorted(set(ready), key=self.ranks.__getitem__):
+            self.add_ready_block(block)
 
     def add_ready_block(self, block: int) -> None:
         """A detector block waits for its turn to run, so that backpressure applies to it."""
@@ -315,7 +321,7 @@ class RunQueue:
         self._min_demands, self._reused_counts = {}, {}
         self.job_counts = dict.fromkeys(self._graph.stage_blocks, 0)
         self._open_job_counts = self.job_counts.copy()
-        self._final_blocks, self._barrier_blocks = deque(filter(self._frees_space, blocks)), set()
+        self._final_blocks, self._barrier_blocks = deque(filter(self._frees_space, blocks)), {}
         self._unopened_offsets, offset = [], 0
         for rank, block in enumerate(blocks):
             self._unopened_offsets.append(offset)
@@ -335,10 +341,10 @@ class RunQueue:
         """Return whether `block` lacks a barrier input, and make `_barrier_blocks` agree."""
         if not self._graph.barrier_inputs[block]:
             return False
-        if block in self.ranks and not self._campaign.has_barrier_inputs(block):
-            self._barrier_blocks.add(block)
+        if block in self.ranks and (source := self._campaign.find_missing_barrier_input(block)) is not None:
+            self._barrier_blocks[block] = source
             return True
-        self._barrier_blocks.discard(block)
+        self._barrier_blocks.pop(block, None)
         return False
 
     def _frees_space(self, block: int) -> bool:

@@ -30,6 +30,7 @@ from skyledger.registry.scheduling.durations import DurationModel, Estimate
 from skyledger.registry.scheduling.grants import GrantBuilder
 from skyledger.registry.scheduling.leases import ActiveLease, LeaseTable, WorkerState
 from skyledger.registry.scheduling.losses import LossCounter
+from skyledger.registry.scheduling.pacing import Pace, choose_pace
 from skyledger.registry.scheduling.queue import DemandFilter, RunQueue, accept_any_demand
 from skyledger.registry.scheduling.sizing import MAX_WHOLE_BLOCK_S, WorkerBudget, is_occupied
 from skyledger.registry.scheduling.stragglers import (
@@ -64,6 +65,7 @@ class Scheduler:
         self.leases = leases
         self._lease_ids = lease_ids
         self.attributor = FailureAttributor(campaign, leases, self.queue, self.estimate_duration)
+        self.pace = Pace()
         self._stragglers: list[ActiveLease] = []
         self._ownership_sequence = campaign.ledger.ownership_sequence
         self._action_count = len(campaign.ledger.actions)
@@ -107,6 +109,11 @@ class Scheduler:
         self.queue.update_ending_phases()
         is_backlogged = self.leases.job_count > 0 and self.queue.has_jobs  # A pause ends all leases.
         self.throughput.advance_time(now, self.leases.slot_count, is_backlogged=is_backlogged)
+        job_counts = self.queue.job_counts
+        mean_job_s = self.durations.sum_seconds(job_counts) / max(1, sum(job_counts.values()))
+        self.pace = choose_pace(
+            len(self.leases.usable_workers), self._estimate_runnable_seconds(), mean_job_s
+        )
 
     def record_memory_requests(self, requests: Sequence[MemoryRequest]) -> None:
         for request in requests:
@@ -178,8 +185,10 @@ class Scheduler:
 
     def detect_stragglers(self, workers: Iterable[WorkerState], now: float) -> bool:
         """Add the overdue leases of `workers` to those to copy. Return whether there are any."""
-        is_busy = self.queue.has_jobs
-        overdue = find_overdue_leases(self.leases, workers, self.estimate_duration, now, is_busy=is_busy)
+        is_busy, polled_at = self.queue.has_jobs, now - self.pace.poll_delay_s
+        overdue = find_overdue_leases(
+            self.leases, workers, self.estimate_duration, polled_at, is_busy=is_busy
+        )
         candidates = dict.fromkeys((*self._stragglers, *filter(self._allows_copy, overdue)))
         is_limited = is_busy or any(self.estimate_duration(lease.block) is None for lease in candidates)
         stragglers = select_stragglers(self.leases, candidates, is_busy=is_limited)
@@ -253,7 +262,7 @@ class Scheduler:
         if self.leases.has_restricted_workers and not self.queue.demands.names_stages:
             self.queue.demands.names_stages = True
             self.queue.start_rebuild()
-        is_full = is_occupied(worker, self.durations, self.queue.max_job_bytes)
+        is_full = is_occupied(worker, self.durations, self.queue.max_job_bytes, self.pace.horizon_s)
         if worker.slot_count == 0 or (is_full and not self.queue.has_exclusions):
             return []
         stages = [] if self.queue.is_rebuilding else self.attributor.list_active_stages(worker.machine)
@@ -299,14 +308,18 @@ class Scheduler:
         return tuple(sorted(groups, key=lambda group: -group.worker_count)[:MAX_LISTED_PROBLEMS])
 
     def compute_budget(self, worker: WorkerState, now: float) -> WorkerBudget:
-        slot_seconds = self.durations.sum_seconds(self.queue.job_counts)
         return WorkerBudget(
             worker,
             self.durations,
             self.queue.get_job_bytes,
-            slot_seconds / max(1, self.leases.slot_count) / self.throughput.speed_factor,
+            self._estimate_runnable_seconds(),
+            self.pace.horizon_s,
             now,
         )
+
+    def _estimate_runnable_seconds(self) -> float:
+        slot_seconds = self.durations.sum_seconds(self.queue.job_counts)
+        return slot_seconds / max(1, self.leases.slot_count) / self.throughput.speed_factor
 
     def estimate_duration(self, block: int) -> Estimate | None:
         """A new leader has no samples, and gets none if only stragglers remain, so it uses the site's log."""

@@ -16,7 +16,6 @@ from skyledger.registry.scheduling.durations import DurationModel
 from skyledger.registry.scheduling.leases import WorkerState
 from skyledger.registry.scheduling.stragglers import compute_lateness
 
-HORIZON_S = 0.5
 MIN_HORIZON_S = 0.1
 # A worker pays once per block for expanding it and reading its input manifests, so short blocks stay whole.
 MAX_WHOLE_BLOCK_S = 2.0
@@ -31,14 +30,16 @@ MAX_RUN_S = 600.0  # Unless the run is one job for each slot.
 MAX_PREFETCH_INTERVAL_S = 10.0
 
 
-def is_occupied(worker: WorkerState, durations: DurationModel, max_job_bytes: float) -> bool:
+def is_occupied(
+    worker: WorkerState, durations: DurationModel, max_job_bytes: float, max_horizon_s: float
+) -> bool:
     """Return whether every slot is busy, and slots become free too rarely for a lease ahead to matter.
 
     This spares most polls and reviews of a large fleet a `WorkerBudget`.
     """
     if worker.unfinished_count < worker.allowed_slot_count:
         return False
-    interval_s = MAX_PREFETCH_INTERVAL_S if max_job_bytes >= MIN_LARGE_JOB_BYTES else HORIZON_S
+    interval_s = MAX_PREFETCH_INTERVAL_S if max_job_bytes >= MIN_LARGE_JOB_BYTES else max_horizon_s
     min_duration_s = interval_s * worker.allowed_slot_count
     estimates = (durations.estimate_duration(lease.block) for lease in worker.leases.values())
     return all(estimate and estimate.mean_s > min_duration_s for estimate in estimates)
@@ -56,6 +57,7 @@ class WorkerBudget:
         durations: DurationModel,
         estimate_job_bytes: Callable[[int], float],
         runnable_s: float,
+        max_horizon_s: float,
         now: float,
     ) -> None:
         """`runnable_s` is how long the site's unleased jobs would fill all its slots."""
@@ -66,8 +68,9 @@ class WorkerBudget:
         self._total = self._create_capacity()
         self._free = self._create_capacity()
         self.durations = durations
+        self.max_horizon_s = max_horizon_s
         # Leases shrink as work runs out, so that all workers finish together.
-        self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), HORIZON_S)
+        self._horizon_s = min(max(runnable_s / 2, MIN_HORIZON_S), max_horizon_s)
         self._whole_block_s = min(runnable_s, MAX_WHOLE_BLOCK_S)
         self._patch_lease_s = min(PATCH_LEASE_SHARE * runnable_s, MAX_PATCH_LEASE_S)
         self._loads: dict[Resources, float] = {}

@@ -1,0 +1,37 @@
+"""How often a site's workers report their progress, and how far ahead they therefore hold jobs.
+
+A worker with short jobs has news ten times a second. Near the end of the runnable jobs, that lets all workers
+finish together. Before it, the polls of a large site would take most of its leader's thread.
+"""
+
+from typing import NamedTuple
+
+HORIZON_S = 0.5
+SHORT_JOB_S = 0.1  # A worker with shorter jobs polls at this interval, unless its leader adds a delay.
+TARGET_POLLS_PER_S = 160  # For a whole site.
+MAX_POLL_INTERVAL_S = 0.5
+MAX_RUNNABLE_SHARE = 0.05  # The poll interval, as a fraction of the site's runnable time.
+# A worker is refilled below 1.75 horizons, so it has more jobs left when a delayed poll arrives, not fewer.
+HORIZON_TO_DELAY_RATIO = 1.25
+COMMITS_PER_POLL_DELAY = 16
+
+
+class Pace(NamedTuple):
+    poll_delay_s: float = 0.0  # See `PollReply`.
+
+    @property
+    def horizon_s(self) -> float:
+        return HORIZON_S + HORIZON_TO_DELAY_RATIO * self.poll_delay_s
+
+    @property
+    def commit_interval_s(self) -> float:
+        """Reports, seals and receipts wait for a multiple of this time, unless it is 0."""
+        return self.poll_delay_s / COMMITS_PER_POLL_DELAY
+
+
+def choose_pace(worker_count: int, runnable_s: float, mean_job_s: float) -> Pace:
+    """`runnable_s` is how long the unleased jobs would fill all slots, and `mean_job_s` is their mean."""
+    if mean_job_s > SHORT_JOB_S:  # Each poll then frees a slot.
+        return Pace()
+    interval_s = min(worker_count / TARGET_POLLS_PER_S, MAX_RUNNABLE_SHARE * runnable_s, MAX_POLL_INTERVAL_S)
+    return Pace(max(0.0, interval_s - SHORT_JOB_S))
