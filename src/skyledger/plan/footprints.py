@@ -145,13 +145,19 @@ def list_extent_cells(extents: Sequence[Extent], order: int) -> tuple[IntArray, 
     """Return (extent index, cell) for each cell of each extent, in ascending order of the index."""
     boxes = np.fromiter(itertools.chain.from_iterable(extents), np.int64)
     extent_index = np.repeat(np.arange(len(extents)), np.fromiter(map(len, extents), np.int64))
+    box_index, cells = list_box_cells(boxes, order)
+    return extent_index[box_index], cells
+
+
+def list_box_cells(boxes: IntArray, order: int) -> tuple[IntArray, IntArray]:
+    """Return (box index, cell) for each cell of each box, in ascending order of the index."""
     face, first_x, first_y, last_x, last_y = (
         (boxes >> (field * _COORDINATE_BITS)) & _MAX_COORDINATE for field in reversed(range(5))
     )
     limits.EXTENT_CELLS.check_count(((last_x - first_x + 1) * (last_y - first_y + 1)).sum())
     box, y = expand_ranges(first_y, last_y - first_y + 1)
     row, x = expand_ranges(first_x[box], (last_x - first_x + 1)[box])
-    return extent_index[box][row], encode_cells(face[box][row], x, y[row], order)
+    return box[row], encode_cells(face[box][row], x, y[row], order)
 
 
 def _compute_bounds(quads: Quads, image_count: int) -> IntArray:

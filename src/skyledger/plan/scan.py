@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -21,7 +21,8 @@ from skyledger.plan.arrays import (
 from skyledger.plan.camera import Camera
 from skyledger.plan.estimates import UNKNOWN_BOX_KEY, BoxEstimator, unpack_box_keys
 from skyledger.plan.exposures import Exposures
-from skyledger.plan.footprints import Extent, Footprints, list_extent_cells, project_in_chunks
+from skyledger.plan.extent_counts import ExtentCounts, count_boxes, count_extents, merge_counts
+from skyledger.plan.footprints import Extent, Footprints, list_box_cells, list_extent_cells, project_in_chunks
 from skyledger.plan.healpix import FACE_COUNT, compute_cell_side, compute_cells
 from skyledger.plan.sphere import convert_to_degrees
 from skyledger.system.process import count_cores
@@ -36,7 +37,9 @@ _MIN_IMAGES_PER_PROCESS = 700_000
 _TASKS_PER_PROCESS = 8
 _SAMPLES_PER_CELL = (1, 3)  # The total after each sample.
 _MIN_MERGED_PATCHES = 20_000_000  # Amortises the sorting in a plan that is close to the limit.
+_MAX_PENDING_EXTENTS = 2_000_000
 _NO_PATCHES: IntArray = np.empty(0, np.int32)
+_NO_COUNTS = count_extents([], _NO_PATCHES, 0)
 
 
 class ScanResult(NamedTuple):
@@ -46,6 +49,11 @@ class ScanResult(NamedTuple):
     def list_extents(self) -> list[Extent]:
         """Return the extent of each item of `image_counts`."""
         return [extent for extent, _ in self.image_counts]
+
+
+class _PartialScan(NamedTuple):
+    counts: ExtentCounts = _NO_COUNTS
+    patches: IntArray = _NO_PATCHES  # Like `ScanResult.patches`.
 
 
 def scan_images(exposures: Exposures, camera: Camera, patch_order: int, extent_order: int) -> ScanResult:
@@ -71,7 +79,7 @@ def _scan_by_band(exposures: Exposures, camera: Camera, patch_order: int, extent
     """
     process_count = _choose_process_count(len(exposures) * camera.detector_count)
     shift, band_count = 2 * (patch_order - extent_order), len(exposures.band_names)
-    result = _merge_results([])
+    result = _PartialScan()
     with create_executor(process_count, __name__) as executor:
         for indexes in _split_samples(exposures, camera):
             complete_cells = _find_complete_cells(result.patches, band_count, shift)
@@ -80,7 +88,7 @@ def _scan_by_band(exposures: Exposures, camera: Camera, patch_order: int, extent
             task_size = max(len(indexes) // (process_count * _TASKS_PER_PROCESS), min_task_size) + 1
             tasks = map(exposures.select_rows, split_chunks(indexes, task_size))
             result = _merge_results(executor.map(scanner.scan_exposures, tasks), result)
-    return result._replace(patches=result.patches.astype(np.int64))
+    return ScanResult(result.counts.build_counter(), result.patches.astype(np.int64))
 
 
 def estimate_patches_per_image(camera: Camera, patch_order: int) -> float:
@@ -103,7 +111,7 @@ class _Scanner:
         patches_per_image = estimate_patches_per_image(self.camera, self.patch_order)
         return max(min(_CHUNK_IMAGES, int(_MAX_CHUNK_OVERLAPS / patches_per_image)), 1)
 
-    def scan_exposures(self, exposures: Exposures) -> ScanResult:
+    def scan_exposures(self, exposures: Exposures) -> _PartialScan:
         raise_malloc_thresholds()
         site_codes = exposures.get_site_codes(np.arange(len(exposures)))
         batch_size = max(_BATCH_IMAGES // self.camera.detector_count, 1)
@@ -114,7 +122,7 @@ class _Scanner:
             for result in self._scan_batch(exposures, indexes, site_code)
         )
 
-    def _scan_batch(self, exposures: Exposures, indexes: IntArray, site_code: int) -> Iterator[ScanResult]:
+    def _scan_batch(self, exposures: Exposures, indexes: IntArray, site_code: int) -> Iterator[_PartialScan]:
         def project_images(mask: BoolArray, box_order: int | None) -> Iterator[tuple[IntArray, Footprints]]:
             images = np.flatnonzero(mask)
             row, detector = np.divmod(images, camera.detector_count)
@@ -132,15 +140,16 @@ class _Scanner:
             is_unknown = (keys == UNKNOWN_BOX_KEY) & has_job
             distinct, labels = factorize_values(keys)
             first = int(distinct[0] == UNKNOWN_BOX_KEY)
-            extents: list[Extent] = list(zip(unpack_box_keys(distinct[first:], order).tolist()))
+            boxes = unpack_box_keys(distinct[first:], order)
             masks = np.zeros(len(distinct), mask_type)
-            masks[first:] = self._find_complete_bands(extents)
+            masks[first:] = self._find_complete_bands(len(boxes), *list_box_cells(boxes, order))
             known_bands = masks.take(labels)
-            yield _count_extents(extents, np.bincount(labels)[first:], site_code)
+            yield _PartialScan(count_boxes(boxes, np.bincount(labels)[first:], site_code))
         for images, footprints in project_images(is_unknown, order):
             extents, labels = footprints.group_by_extent(order)
-            known_bands[images] = self._find_complete_bands(extents).take(labels)
-            yield _count_extents(extents, np.bincount(labels), site_code)
+            extent_bands = self._find_complete_bands(len(extents), *list_extent_cells(extents, order))
+            known_bands[images] = extent_bands.take(labels)
+            yield _PartialScan(count_extents(extents, np.bincount(labels), site_code))
         key_type = np.int32 if band_count * FACE_COUNT << 2 * self.patch_order < 1 << 31 else np.int64
         for images, footprints in project_images((known_bands >> band_codes & 1 == 0) & has_job, None):
             for face in footprints.quads:
@@ -148,15 +157,14 @@ class _Scanner:
                 keys = patches.astype(key_type)  # int32 sorts faster.
                 if band_count > 1:
                     keys = keys * band_count + band_codes[images].take(rows)
-                yield ScanResult(Counter(), sort_unique(keys))
+                yield _PartialScan(patches=sort_unique(keys))
 
-    def _find_complete_bands(self, extents: Sequence[Extent]) -> IntArray:
+    def _find_complete_bands(self, extent_count: int, extent_index: IntArray, cells: IntArray) -> IntArray:
         """Return for each extent a mask of the bands that are complete in all its cells."""
-        if not (len(self.complete_cells) and extents):
-            return np.zeros(len(extents), np.int64)
-        extent_index, cells = list_extent_cells(extents, self.extent_order)
+        if not len(self.complete_cells):
+            return np.zeros(extent_count, np.int64)
         rows = np.minimum(self.complete_cells.searchsorted(cells), len(self.complete_cells) - 1)
-        masks = np.full(len(extents), -1)
+        masks = np.full(extent_count, -1)
         np.bitwise_and.at(
             masks, extent_index, self.complete_bands[rows] * (self.complete_cells[rows] == cells)
         )
@@ -165,9 +173,13 @@ class _Scanner:
 
 def _find_complete_cells(keys: IntArray, band_count: int, shift: int) -> tuple[IntArray, IntArray]:
     """Return the last two fields of a `_Scanner`, given `ScanResult.patches`."""
-    patches, band_codes = np.divmod(keys, band_count)
-    cells, labels = factorize_values(patches >> shift)
-    counts = np.bincount(labels * band_count + band_codes)
+    patches = keys // band_count  # Unlike `np.divmod`, a division by a scalar is vectorised.
+    key_cells = patches >> shift
+    starts = np.flatnonzero(np.diff(key_cells, prepend=-1))
+    cells = key_cells[starts]
+    slots = np.repeat(np.arange(len(starts)) * band_count, np.diff(starts, append=len(keys)))
+    slots += keys - patches * band_count
+    counts = np.bincount(slots)
     rows, band_codes = np.divmod(np.flatnonzero(counts == 1 << shift), band_count)
     return _collect_bands(cells[rows], band_codes)
 
@@ -176,11 +188,6 @@ def _collect_bands(cells: IntArray, band_codes: IntArray) -> tuple[IntArray, Int
     """Return each of the ascending `cells` once, with a mask of its band codes."""
     starts = np.flatnonzero(np.diff(cells, prepend=-1))
     return cells[starts], np.bitwise_or.reduceat(np.left_shift(1, band_codes, dtype=np.int64), starts)
-
-
-def _count_extents(extents: Sequence[Extent], counts: IntArray, site_code: int) -> ScanResult:
-    keys = zip(extents, itertools.repeat(site_code))
-    return ScanResult(Counter(dict(zip(keys, counts.tolist(), strict=True))), _NO_PATCHES)
 
 
 def _split_samples(exposures: Exposures, camera: Camera) -> list[IntArray]:
@@ -194,19 +201,20 @@ def _split_samples(exposures: Exposures, camera: Camera) -> list[IntArray]:
     return [sample for start, stop in bounds if len(sample := indexes[(ranks >= start) & (ranks < stop)])]
 
 
-def _merge_results(results: Iterable[ScanResult], total: ScanResult | None = None) -> ScanResult:
-    """Modifies the counts of `total`."""
-    image_counts, first_patches = total or ScanResult(Counter(), _NO_PATCHES)
-    patches = [first_patches]
-    pending_count = 0
+def _merge_results(results: Iterable[_PartialScan], total: _PartialScan | None = None) -> _PartialScan:
+    total = total or _PartialScan()
+    counts, patches = [total.counts], [total.patches]
+    pending_extent_count = pending_patch_count = 0
     for result in results:
-        image_counts.update(result.image_counts)
-        limits.EXTENTS.check_count(len(image_counts))
+        counts.append(result.counts)
+        pending_extent_count += len(result.counts)
+        if pending_extent_count > _MAX_PENDING_EXTENTS:
+            counts, pending_extent_count = [merge_counts(counts)], 0
         patches.append(result.patches)
-        pending_count += len(result.patches)
-        if pending_count > max(limits.PATCH_JOBS.maximum - len(patches[0]), _MIN_MERGED_PATCHES):
-            patches, pending_count = [_merge_patches(patches)], 0
-    return ScanResult(image_counts, _merge_patches(patches))
+        pending_patch_count += len(result.patches)
+        if pending_patch_count > max(limits.PATCH_JOBS.maximum - len(patches[0]), _MIN_MERGED_PATCHES):
+            patches, pending_patch_count = [_merge_patches(patches)], 0
+    return _PartialScan(merge_counts(counts), _merge_patches(patches))
 
 
 def _merge_patches(patches: list[IntArray]) -> IntArray:
