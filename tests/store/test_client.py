@@ -7,6 +7,7 @@ from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.files import FileKind, describe_document
 from skyledger.protocol.store import CHUNK_BYTES, PUT_PIECES, READ_RANGES, FileRanges, Piece
+from skyledger.store import reader
 from skyledger.store.layout import format_path
 from tests.store.harness import MEGABYTE, make_file, measure_duration, simulate_test, start_cluster
 
@@ -38,6 +39,23 @@ async def test_thousands_of_ranges_of_a_block_are_one_request():
     contents = dict(items)
     assert buffers == [contents[file][offset : offset + size] for file, offset, size in ranges]
     assert sum(event.method == READ_RANGES and event.kind == "request" for event in events) == 1
+
+
+@simulate_test
+async def test_concatenated_read_splits_large_requests_and_keeps_their_order(monkeypatch):
+    monkeypatch.setattr(reader, "REQUEST_BYTES", 1000)
+    cluster = await start_cluster(sites=["lyra"])
+    (first, first_contents), (second, second_contents) = [
+        await cluster.put_file(9000, seed) for seed in (0, 1)
+    ]
+    offsets = list(range(8000, 0, -100))
+    requests = [FileRanges(first, offsets, [30] * len(offsets)), FileRanges(second, [5, 4000], [3500, 1])]
+    buffers = await cluster.connect_client().read_concatenated(requests)
+    expected = b"".join(first_contents[offset : offset + 30] for offset in offsets)
+    assert b"".join(buffers) == expected + second_contents[5:3505] + second_contents[4000:4001]
+    assert max(map(len, buffers)) <= 1000
+    outside = cluster.connect_client().read_concatenated([FileRanges(first, [8999], [2])])
+    assert await get_error_code(outside) == ErrorCode.INVALID
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "isolate", "fill"])

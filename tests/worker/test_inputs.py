@@ -104,9 +104,29 @@ def test_manifest_is_read_once_and_inputs_once_per_lease(create_site):
     run_simulation(run_leases())
     site.seal_block(PATCH_BLOCK)
     assert site.read_outputs(PATCH_BLOCK, "coadd") == join_images(compute_expected_inputs(site))
-    range_kinds = [read.file.kind for read in site.reads for _ in read.sizes]
-    assert range_kinds.count(FileKind.MANIFEST) == 1
-    assert range_kinds.count(FileKind.INPUT) == 5 * 2 * 2  # Leases, packs and input names.
+    read_kinds = [read.file.kind for read in site.reads]
+    assert read_kinds.count(FileKind.MANIFEST) == 1
+    assert read_kinds.count(FileKind.INPUT) == 5 * 2 * 2  # Leases, packs and input names.
+
+
+def test_lease_fetches_no_byte_between_its_inputs(create_site):
+    async def run_leases():
+        async with site.start_worker(1):
+            await site.run_block(IMAGE_BLOCK)
+            site.grant_lease(PATCH_BLOCK, jobs)
+            await site.wait_until_idle()
+
+    site = create_site(exposure_count=3)
+    jobs = [0, site.plan.graph.patch_job_count // 2, site.plan.graph.patch_job_count - 1]
+    run_simulation(run_leases())
+    shard = PlanExpander(site.plan).expand_shard(PATCH_BLOCK)
+    images = {image for job in jobs for image in shard.images[shard.offsets[job] : shard.offsets[job + 1]]}
+    outputs = [
+        site.read_outputs(IMAGE_BLOCK, name) for name in site.plan.pipeline.get_inputs("patch")["image"]
+    ]
+    expected_bytes = sum(len(values[shard.job[image]]) for values in outputs for image in images)
+    assert site.list_done_jobs(PATCH_BLOCK) == jobs
+    assert sum(sum(read.sizes) for read in site.reads if read.file.kind is FileKind.INPUT) == expected_bytes
 
 
 @pytest.mark.parametrize("kind", [FileKind.INPUT, FileKind.MANIFEST])

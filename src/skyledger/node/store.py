@@ -24,6 +24,7 @@ from skyledger.protocol.store import (
     ENSURE_BLOCK_REPLICAS,
     ENSURE_REPLICAS,
     READ_LOCATIONS,
+    READ_SHARED_PART,
     SEAL_BLOCK,
 )
 from skyledger.protocol.trace import EXTRACT_ROWS
@@ -45,6 +46,7 @@ from skyledger.store.routes import RouteProber
 from skyledger.store.scrub import run_scrub, verify_files
 from skyledger.store.sealing import BlockSealer
 from skyledger.store.server import FileServer
+from skyledger.store.shared_reads import PartRelay
 from skyledger.store.site_service import open_site_storage
 from skyledger.system.clock import get_time
 from skyledger.system.disk import Disk, is_disk_full
@@ -116,6 +118,7 @@ async def run_store(
         network.register_handler(ENSURE_BLOCK_REPLICAS, replicator.ensure_block_replicas)
         network.register_handler(SEAL_BLOCK, BlockSealer(tasks, network, client).seal_block)
         network.register_handler(READ_LOCATIONS, LocationServer(tasks, client, inventory).read_locations)
+        network.register_handler(READ_SHARED_PART, PartRelay(tasks, name, peers).read_part)
         documents = DocumentCache(tasks, name, client, inventory, receiver)
         network.register_handler(CACHE_DOCUMENT, documents.cache_document)
         network.register_handler(EXTRACT_ROWS, RowExtractor(network, client).extract_rows)

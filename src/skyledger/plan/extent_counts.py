@@ -14,7 +14,7 @@ from skyledger.plan.footprints import Extent
 
 @dataclass(frozen=True, eq=False)
 class ExtentCounts:
-    """Nearly all extents have one box. Those are in three parallel columns, and the rest in `other_counts`."""
+    """Extents of one box, which nearly all are, are in three columns. The rest are in `other_counts`."""
 
     boxes: IntArray
     site_codes: IntArray

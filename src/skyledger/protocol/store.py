@@ -12,6 +12,7 @@ CHUNK_BYTES = 32 << 10  # The unit of checksums, and of resuming a transfer.
 MAX_READ_BYTES = 16 << 20
 MAX_REQUEST_FILES = 1024
 MAX_REQUEST_LOCATIONS = 250_000
+SHARED_PART_BYTES = 256 << 10
 FIRST_BULK_LANE = 1
 PACK_KINDS = (FileKind.PUBLISHED, FileKind.INPUT, FileKind.INTERMEDIATE)
 
@@ -42,6 +43,13 @@ class FileRanges(Message, frozen=True):
     sizes: list[int]
     needs_relay: bool = False  # In a fetch: the caller may be unable to reach every store with a copy.
     follows_failure: bool = False  # In a fetch: a recent one from the same store got no reply.
+
+
+class SharedPart(Message, frozen=True):
+    """The `SHARED_PART_BYTES` of `file` from `index * SHARED_PART_BYTES` on, or fewer at its end."""
+
+    file: FileRef
+    index: int
 
 
 class FetchReply(Message, frozen=True):
@@ -125,6 +133,10 @@ LOOK_UP_FILES = Method(
 )
 READ_LOCATIONS = Method(
     "store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES, is_cancellable=True
+)
+# Its handler calls other stores, so it must hold no permit that those calls need.
+READ_SHARED_PART = Method(
+    "store.read_shared_part", SharedPart, bytes, (Role.WORKER, Role.STORE), is_cancellable=True
 )
 CACHE_DOCUMENT = Method("store.cache_document", FileRef, type(None), _ALL_ROLES, is_cancellable=True)
 # None: the file must be fetched, and this store's disk is full.

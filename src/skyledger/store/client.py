@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import operator
 from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from functools import partial
 from typing import Any, TypeVar
@@ -30,6 +31,8 @@ from skyledger.protocol.store import (
     MAX_REQUEST_FILES,
     READ_LOCATIONS,
     SEAL_BLOCK,
+    SHARED_PART_BYTES,
+    FileRanges,
     LocationsReply,
     LocationsRequest,
     ReplicaRequest,
@@ -41,9 +44,10 @@ from skyledger.store.connections import maintain_connections
 from skyledger.store.direct import DirectAccess
 from skyledger.store.hedging import run_hedged_read
 from skyledger.store.peers import CALL_TIMEOUT_S, CALLER_ERROR_CODES, StorePeers
-from skyledger.store.placement import SMALL_FILE_BYTES, PlacementKey, get_block_key, get_file_key
+from skyledger.store.placement import PlacementKey, get_block_key, get_file_key
 from skyledger.store.reader import RangeReader
 from skyledger.store.routes import is_route_refusal
+from skyledger.store.shared_reads import read_shared_range
 from skyledger.store.writer import Upload, write_copies
 from skyledger.system.buffers import Contents, SplitBuffer, view_contents
 from skyledger.system.clock import get_time
@@ -62,7 +66,6 @@ IN_FLIGHT_TIMEOUT_S = 10.0
 MAX_COORDINATOR_ATTEMPTS = 8
 AVOIDANCE_S = 30.0
 LOCATION_TO_JOB_SIZE_RATIO = 16
-DOCUMENT_FAN_OUT = 3
 # With more, a worker uses only its front end and that store's partners, except to read inputs.
 # Otherwise every store would need a connection from every worker.
 MAX_SMALL_SITE_STORES = 6
@@ -81,6 +84,7 @@ class StoreClient:
         self.is_large_site = len(cluster.sites[network.identity.site].stores) > MAX_SMALL_SITE_STORES
         self._copy_count = cluster.get_pack_copies(self.site)
         storage_url = cluster.sites[self.site].storage
+        self._has_relays = self.is_large_site and not storage_url
         self._nearest_holders = [self._peers.own_name] if self._peers.own_name and storage_url else []
         self._failed_sealers: dict[str, float] = {}
         self._direct: DirectAccess | None = None
@@ -173,23 +177,39 @@ class StoreClient:
         return await asyncio.to_thread(_verify_digests, files, buffers)
 
     async def read_document(self, file: FileRef, near_store: str) -> bytes:
-        """Read a document that many processes need at once, from the parent of `near_store` in a tree."""
+        """Read a document that many processes need at once. In a large site, `near_store` relays it."""
         if self._direct:
             self._direct.store_key = self._peers.placements[self.site].get_ring_position(near_store)
-        if self._direct or self._nearest_holders:
+        if not self._has_relays:
             return await self.read_file(file)
-        ranking = self._peers.placements[self.site].rank_stores(get_file_key(file))
-        parents = []
-        if self.is_large_site and self._is_worker:
+        if self._is_worker:
             # After a failure, a search would cost a handshake with every store.
-            parents = [near_store]
             if error := await self._peers.call_store(near_store, CACHE_DOCUMENT, file):
                 raise error
-        elif file.size >= SMALL_FILE_BYTES and (rank := ranking.index(near_store)) >= self._copy_count:
-            parents = [ranking[(rank - self._copy_count) // DOCUMENT_FAN_OUT]]
-            await self._peers.call_store(parents[0], CACHE_DOCUMENT, file)
-        buffers = await self._reader.read_ranges([(file, 0, file.size)], holders=parents)
+            buffers = await self._reader.read_ranges([(file, 0, file.size)], holders=[near_store])
+        else:
+            buffers = [b"".join(await self.read_shared([FileRanges(file, [0], [file.size])], near_store))]
         return (await asyncio.to_thread(_verify_digests, [file], buffers))[0]
+
+    async def read_shared(self, requests: Sequence[FileRanges], near_store: str) -> list[Buffer]:
+        """Do as `read_concatenated` for bytes that all of the site's workers need at once."""
+        if not self._has_relays or sum(sum(request.sizes) for request in requests) <= SHARED_PART_BYTES:
+            return await self.read_concatenated(requests)
+        _check_bounds(requests)
+        return [
+            part
+            for file, offset, size in _list_ranges(requests)
+            for part in await read_shared_range(self._peers, self._reader, near_store, file, offset, size)
+        ]
+
+    async def read_concatenated(
+        self, requests: Sequence[FileRanges], sites: Sequence[str] = ()
+    ) -> list[Buffer]:
+        """Do as `read_ranges`, but return buffers whose concatenation is that of all ranges."""
+        if self._direct or self._nearest_holders:
+            return await self.read_ranges(_list_ranges(requests), sites)
+        _check_bounds(requests)
+        return await self._reader.read_concatenated(requests, sites)
 
     async def read_locations(self, request: LocationsRequest) -> LocationsReply:
         key = get_file_key(request.manifest)
@@ -340,6 +360,21 @@ class StoreClient:
 
 async def _slice_view(view: memoryview | SplitBuffer, offset: int, size: int) -> Buffer:
     return view[offset : offset + size]
+
+
+def _list_ranges(requests: Sequence[FileRanges]) -> list[tuple[FileRef, int, int]]:
+    return [
+        (item.file, *extent) for item in requests for extent in zip(item.offsets, item.sizes, strict=True)
+    ]
+
+
+def _check_bounds(requests: Sequence[FileRanges]) -> None:
+    for item in requests:
+        if (
+            min(item.offsets + item.sizes) < 0
+            or max(map(operator.add, item.offsets, item.sizes)) > item.file.size
+        ):
+            raise RpcError(ErrorCode.INVALID, f"a range is outside {item.file}")
 
 
 def _verify_digests(files: Sequence[FileRef], buffers: list[Buffer]) -> list[bytes]:

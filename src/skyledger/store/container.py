@@ -19,6 +19,7 @@ MAGIC = b"SKYSTORE"
 VERSION = 1
 CHECKSUM_BYTES = 8
 SCAN_CHUNK_COUNT = 32  # Chunks in memory at once while a whole file is read.
+MAX_JOINED_CHUNK_COUNT = 128  # A read is extended to further ranges up to this size.
 _HEADER = struct.Struct("<8sII")
 
 
@@ -49,6 +50,21 @@ def _compute_checksums(file: FileRef, first_chunk: int, data: Contents) -> bytes
     view, first_seed = view_contents(data), int.from_bytes(file.digest[:7], "little") + first_chunk
     starts = enumerate(range(0, len(view), CHUNK_BYTES), first_seed)
     return b"".join([xxh3_64_digest(view[start : start + CHUNK_BYTES], seed) for seed, start in starts])
+
+
+def _group_ranges(offsets: Sequence[int], sizes: Sequence[int]) -> Iterator[tuple[range, list[int]]]:
+    """Yield runs of chunks, each with the indexes of its ranges. No run has a chunk that no range needs."""
+    run, end, indexes = range(0), 0, list[int]()
+    for index in sorted(range(len(offsets)), key=offsets.__getitem__):
+        if offsets[index] + sizes[index] > end:
+            chunks = get_chunk_range(offsets[index], sizes[index])
+            if indexes and (chunks.start > run.stop or chunks.stop - run.start > MAX_JOINED_CHUNK_COUNT):
+                yield run, indexes
+                indexes = []
+            run, end = range(run.start if indexes else chunks.start, chunks.stop), chunks.stop * CHUNK_BYTES
+        indexes.append(index)
+    if indexes:
+        yield run, indexes
 
 
 class Container:
@@ -82,17 +98,15 @@ class Container:
         return data
 
     def read_buffers(self, offsets: Sequence[int], sizes: Sequence[int]) -> list[Buffer]:
-        """Return each range. Ranges inside one chunk share its read and its verification."""
+        """Return each range. Ranges in the same or adjacent chunks share one read and its verification."""
         parts: list[Buffer] = [b""] * len(offsets)
-        data, data_offset = b"", 0
-        for index in sorted(range(len(offsets)), key=offsets.__getitem__):
-            offset, size = offsets[index], sizes[index]
-            if offset + size > data_offset + len(data):
-                chunks = get_chunk_range(offset, size)
-                data, data_offset = self.read_chunks(chunks), chunks.start * CHUNK_BYTES
-            # A view of a small range would keep whole chunks in memory.
-            source = memoryview(data) if CHUNK_BYTES <= size < len(data) else data
-            parts[index] = source[offset - data_offset : offset - data_offset + size]
+        for chunks, indexes in _group_ranges(offsets, sizes):
+            data, data_offset = self.read_chunks(chunks), chunks.start * CHUNK_BYTES
+            for index in indexes:
+                start, size = offsets[index] - data_offset, sizes[index]
+                # A view of a small range would keep whole chunks in memory.
+                source = memoryview(data) if CHUNK_BYTES <= size < len(data) else data
+                parts[index] = source[start : start + size]
         return parts
 
     def _iterate_contents(self) -> Iterator[bytes]:

@@ -1,4 +1,4 @@
-"""Spreads a large document down a tree of stores, since all workers read the plan at the same time."""
+"""Keeps a copy of a document on each store whose workers read it, such as the plan."""
 
 import asyncio
 from functools import partial

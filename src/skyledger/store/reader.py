@@ -53,14 +53,30 @@ class RangeReader:
         first_site: str | None = None,
     ) -> list[Buffer]:
         """Try `holders`, the likely stores of `first_site`, this site and `sites`, then all their stores."""
-        sites = list(
-            dict.fromkeys([first_site or self._peers.site, self._peers.site, *self._peers.rank_sites(sites)])
-        )
+        sites = self._order_sites(sites, first_site)
         reads = self._plan_reads(ranges, sites, holders)
+        await self._complete_reads(reads, sites)
+        return _assemble_results(reads, len(ranges))
+
+    async def read_concatenated(self, requests: Sequence[FileRanges], sites: Sequence[str]) -> list[Buffer]:
+        """Like `read_ranges`, but without a buffer for each range, which costs more than a small value."""
+        sites = self._order_sites(sites, None)
+        reads = [
+            _Read(part, self._iterate_candidates(part.file, sites, ()), weight=_compute_weight(part))
+            for request in requests
+            for part in _split_request(request)
+        ]
+        await self._complete_reads(reads, sites)
+        return [read.data for read in reads if read.data is not None]
+
+    def _order_sites(self, sites: Sequence[str], first_site: str | None) -> list[str]:
+        own_site = self._peers.site
+        return list(dict.fromkeys([first_site or own_site, own_site, *self._peers.rank_sites(sites)]))
+
+    async def _complete_reads(self, reads: list[_Read], sites: Sequence[str]) -> None:
         await self._try_candidates(reads)
         for batch in split_batches((read for read in reads if read.data is None), MAX_REQUEST_FILES):
             await self._search_sites(batch, sites)
-        return _assemble_results(reads, len(ranges))
 
     def _plan_reads(
         self, ranges: Sequence[tuple[FileRef, int, int]], sites: Sequence[str], holders: Sequence[str]
@@ -175,6 +191,25 @@ class RangeReader:
         if reads[0].has_failed_call:
             raise RpcError(ErrorCode.UNREACHABLE, f"no reachable store of {site_names} has {file}")
         raise RpcError(ErrorCode.NOT_FOUND, f"no store of {site_names} has {file}")
+
+
+def _compute_weight(request: FileRanges) -> int:
+    return sum(request.sizes) + RANGE_OVERHEAD_BYTES * len(request.sizes)
+
+
+def _split_request(request: FileRanges) -> Iterator[FileRanges]:
+    """Yield consecutive parts that fit one request each."""
+    file, offsets, sizes = request.file, request.offsets, request.sizes
+    if len(sizes) == 1:
+        end = offsets[0] + sizes[0]
+        for start in range(offsets[0], end, REQUEST_BYTES):
+            yield FileRanges(file, [start], [min(REQUEST_BYTES, end - start)])
+    elif _compute_weight(request) <= REQUEST_BYTES:
+        yield request
+    else:
+        middle = len(sizes) // 2
+        yield from _split_request(FileRanges(file, offsets[:middle], sizes[:middle]))
+        yield from _split_request(FileRanges(file, offsets[middle:], sizes[middle:]))
 
 
 def _assemble_results(reads: list[_Read], result_count: int) -> list[Buffer]:

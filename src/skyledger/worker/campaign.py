@@ -19,10 +19,12 @@ from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.plan import Plan
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import WorkerCapacity, convert_to_mib
+from skyledger.protocol.store import FileRanges
 from skyledger.protocol.work import MemoryRequest, PollReply, PollRequest, hash_pipeline
 from skyledger.software.records import Record
 from skyledger.specs.stages import Dimension
 from skyledger.system.clock import get_time
+from skyledger.system.disk import Buffer
 from skyledger.worker.calls import JobGroup
 from skyledger.worker.context import WorkerContext
 from skyledger.worker.failures import is_infrastructure_error
@@ -78,13 +80,13 @@ class CampaignRunner:
         # A machine runs one probe per stage at a time.
         self._excluded_probe_ids: deque[int] = deque(maxlen=len(plan.pipeline.stages))
         self._meter = FetchMeter()
-        shared_inputs = SharedInputs(context.stores.read_ranges, self._meter)
+        shared_inputs = SharedInputs(self._read_shared, self._meter)
         self._preparer = LeasePreparer(
             expander, context.site, partial(locate_outputs, context.stores), shared_inputs
         )
         self._file_checker = FileChecker(context, self._preparer, tasks)
         self._stager = InputStager(
-            context.stores.read_ranges, context.site, context.slot_count, context.resources, self._meter
+            context.stores.read_concatenated, context.site, context.slot_count, context.resources, self._meter
         )
         self._preparations: dict[LeaseState, asyncio.Task[None]] = {}
         self._outbox = Outbox(context, plan_file, plan.graph, self._table, self._meter)
@@ -225,6 +227,10 @@ class CampaignRunner:
 
     def record_contradiction(self, pipeline: Pipeline, stage_name: str, record: Record) -> None:
         self._versions.record_contradiction(pipeline, stage_name, record)
+
+    async def _read_shared(self, requests: list[FileRanges]) -> list[Buffer]:
+        context = self._context
+        return await context.stores.read_shared(requests, context.home_store or context.front_end.target)
 
     def _set_quota(self, slot_quota: int | None) -> None:
         """Queued jobs that would now wait much longer than their lease assumed go back to the leader."""

@@ -22,6 +22,7 @@ from skyledger.plan.arrays import IntArray
 from skyledger.plan.expansion import PlanExpander
 from skyledger.protocol.files import FileRef
 from skyledger.protocol.resources import Resources, convert_to_mib
+from skyledger.protocol.store import FileRanges
 from skyledger.protocol.work import Lease
 from skyledger.system.concurrency import open_background_tasks
 from skyledger.system.disk import Buffer
@@ -107,9 +108,9 @@ async def run_job(
     return results[0]
 
 
-async def _read_ranges(source: ClusterInputs | None, ranges: list[tuple[FileRef, int, int]]) -> list[Buffer]:
+async def _read_ranges(source: ClusterInputs | None, requests: list[FileRanges]) -> list[Buffer]:
     assert source is not None
-    return await source.client.stores.read_ranges(ranges, sites=list(source.client.cluster.sites))
+    return await source.client.stores.read_concatenated(requests, sites=list(source.client.cluster.sites))
 
 
 async def _locate_inputs(
