@@ -128,14 +128,16 @@ def measure_shards(plan: Plan, sample_size: int) -> None:
             PLAN_DIGEST,
             shard,
             expected,
-            [[(None, plan.pipeline.version)]] * 2,
+            {stage.name: [(None, plan.pipeline.version)] for stage in plan.graph.stages},
             settings,
             {"catalog": files.schema},
         )
         started_at = time.process_time()
         result = asyncio.run(verify_shard(StoreSource(files, files.blocks.values()), expander, audit))
         assert not result.problems, result.problems
-        counts = (result.catalog_row_count, result.image_job_count, result.patch_input_count)
+        image_stage = plan.graph.stages[0].name
+        image_job_count = sum(item.job_count for item in result.stage_totals if item.stage == image_stage)
+        counts = (result.catalog_row_count, image_job_count, result.patch_input_count)
         rows.append((time.process_time() - started_at, *counts, result.read_bytes / 1e6))
         print("{:5} {:6.2f} {:13,} {:11,} {:13,} {:8.0f}".format(shard, *rows[-1]))
     print(" mean {:6.2f} {:13,.0f} {:11,.0f} {:13,.0f} {:8.0f}".format(*np.mean(rows, axis=0)))

@@ -20,7 +20,7 @@ from skyledger.release import layout
 from skyledger.release.collection import parquet
 from skyledger.release.collection.model import CollectionSettings
 from skyledger.release.publish import publish_release
-from skyledger.release.verification.leaves import check_leaf
+from skyledger.release.verification.leaves import check_leaf, check_positions
 from skyledger.release.verify import verify_release
 from skyledger.release.verify_cluster import verify_stored_release
 from tests.release.campaigns import PATCH_ORDER, ROWS_PER_PATCH, FakeCampaign
@@ -209,11 +209,29 @@ def test_every_catalog_row_is_checked(campaign, column, change, message):
     values[7] += change
     pq.write_table(table.set_column(schema.get_field_index(column), schema.field(column), [values]), sink)
     settings = CollectionSettings("dr1", PATCH_ORDER)
+
+    def count_checked_rows():
+        check_positions([leaf := check_leaf(sink.getvalue(), 2, "catalog", schema, settings)])
+        return len(leaf.cells)
+
     if message is None:
-        assert check_leaf(sink.getvalue(), 2, "catalog", schema, settings) == ROWS_PER_PATCH
+        assert count_checked_rows() == ROWS_PER_PATCH
     else:
         with pytest.raises(ValueError, match=message):
-            check_leaf(sink.getvalue(), 2, "catalog", schema, settings)
+            count_checked_rows()
+
+
+def test_wrong_position_is_attributed_to_its_leaf_within_a_batch(campaign, monkeypatch):
+    def shift_position(contents, patch, *arguments):
+        leaf = check_leaf(contents, patch, *arguments)
+        is_shifted = (np.arange(len(leaf.dec)) == 7) & (patch == shifted_patch)
+        return leaf._replace(dec=leaf.dec + 1e-5 * is_shifted)
+
+    shifted_patch = int(campaign.plan.patches[-1])
+    monkeypatch.setattr("skyledger.release.verification.shard.check_leaf", shift_position)
+    asyncio.run(publish_release(campaign))
+    (problem,) = asyncio.run(verify_stored_release(campaign))[0].problems
+    assert f"{shifted_patch}.parquet: " in problem and "of row 7 are outside" in problem
 
 
 # The remaining releases have consistent digests: they are what a defect in the cluster would publish.

@@ -1,5 +1,8 @@
 """Decodes every value of a catalog leaf, and checks the columns that the system is responsible for."""
 
+from collections.abc import Sequence
+from typing import NamedTuple
+
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
@@ -19,16 +22,22 @@ from skyledger.system.disk import Buffer
 _MAX_CELL_DISTANCE = 4 * compute_cell_side(INDEX_ORDER)
 
 
+class LeafPositions(NamedTuple):
+    ra: NDArray[np.float64]
+    dec: NDArray[np.float64]
+    cells: NDArray[np.int64]
+
+
 def check_leaf(
     contents: Buffer, patch: int, name: str, schema: pa.Schema, settings: CollectionSettings
-) -> int:
-    """Return the row count of a leaf of the table `name`. Raises `ValueError` for the first discrepancy."""
+) -> LeafPositions:
+    """Check all but the positions of a leaf of the table `name`. Raises `ValueError` for a discrepancy."""
     table, patch_order = decode_table(contents), settings.patch_order
     if name in settings.converted_tables:
         id_column = "object_id" if is_dependent_table(name, schema) else schema[1].name
         check_value("the id column", table.schema[1].name, id_column)
         table = widen_leaf(table, schema)
-    else:
+    elif table.schema != schema:
         check_value("schema", remove_extension_types(table.schema), remove_extension_types(schema))
     cells, ids, patches = (convert_to_numpy(table[index], np.int64) for index in range(len(ADDED_COLUMNS)))
     check_column("patch", patches, patch)
@@ -44,11 +53,12 @@ def check_leaf(
     if (cells[1:] < cells[:-1]).any():
         raise ValueError(f"column {INDEX_COLUMN} is not ascending")
     ra, dec = (read_degrees(table, column) for column in get_position_columns(name, schema))
-    _check_positions(ra, dec, cells)
-    return len(cells)
+    return LeafPositions(ra, dec, cells)
 
 
-def _check_positions(ra: NDArray[np.float64], dec: NDArray[np.float64], cells: NDArray[np.int64]) -> None:
+def check_positions(leaves: Sequence[LeafPositions]) -> None:
+    """A call has a fixed cost of thousands of rows. The error's row number counts through all `leaves`."""
+    ra, dec, cells = map(np.concatenate, zip(*leaves, strict=True))
     rows = np.flatnonzero(compute_cells(ra, dec, INDEX_ORDER) != cells)
     if not len(rows):
         return

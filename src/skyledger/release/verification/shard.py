@@ -24,7 +24,7 @@ from skyledger.release.layout import PublishedOutput
 from skyledger.release.leaf_index import list_leaves
 from skyledger.release.sources import ReleaseSource
 from skyledger.release.verification.comparison import PARSE_ERRORS, check_value
-from skyledger.release.verification.leaves import check_leaf
+from skyledger.release.verification.leaves import LeafPositions, check_leaf, check_positions
 from skyledger.release.verification.manifests import ManifestAuditor, list_digest_columns
 from skyledger.specs.stages import Dimension, Stage
 from skyledger.store.concurrency import split_batches
@@ -32,6 +32,7 @@ from skyledger.system.concurrency import gather_results, process_items
 from skyledger.system.disk import Buffer
 
 MAX_SHARD_PROBLEMS = 20
+POSITION_BATCH_ROWS = 16_384
 MAX_CONCURRENT_BLOCKS = 32  # Each holds its manifest in memory.
 MAX_CONCURRENT_COLUMN_READS = 64
 MAX_CONCURRENT_READS = 8  # Of published outputs, up to BATCH_BYTES each.
@@ -184,14 +185,23 @@ class _ShardAuditor:
     def _check_values(
         self, outputs: list[PublishedOutput], values: list[Buffer], row_counts: dict[str, dict[int, int]]
     ) -> None:
+        leaves: dict[str, LeafPositions] = {}  # By path.
         for output, contents in zip(outputs, values, strict=True):
             self._result.read_bytes += len(contents)
             name, patch = output.name, output.patch
             if patch is not None:
                 expected_row_count = row_counts[name].pop(patch)
                 with self._record_problem(output.path):
-                    row_count = check_leaf(contents, patch, name, self._schemas[name], self._settings)
-                    check_value("row count", row_count, expected_row_count)
+                    leaf = check_leaf(contents, patch, name, self._schemas[name], self._settings)
+                    check_value("row count", len(leaf.cells), expected_row_count)
+                    leaves[output.path] = leaf
+        for batch in split_batches(leaves.items(), POSITION_BATCH_ROWS, lambda item: len(item[1].cells)):
+            try:
+                check_positions([leaf for _, leaf in batch])
+            except PARSE_ERRORS:
+                for path, leaf in batch:
+                    with self._record_problem(path):
+                        check_positions([leaf])
 
     def _check_flat_leaves(self, part: ArchivePart, contents: Buffer, row_counts: dict[int, int]) -> None:
         for job, (start, stop) in zip(part.jobs.tolist(), pairwise(part.offsets.tolist()), strict=True):
