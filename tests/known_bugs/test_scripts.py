@@ -29,7 +29,6 @@ FINDINGS = {  # The slowest come first.
     "Q4": "suspected/finish_bound_is_false.py",
     "Q5": "graphs/release_counts_images_as_exposures.py",
     "Q6": "records/cancel_lowers_stage_counts.py",
-    "L2": "limits/pipeline_updates_exceed_message_limit.py",
     "X6": "sites/other_operator_retires_drained_site.py",
     "L11": "clients/once_never_reports_failed_pilots.py",
     "S8": "backups/rehearsal_reuses_no_result.py",

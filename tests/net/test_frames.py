@@ -1,17 +1,28 @@
 import contextlib
 import itertools
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from skyledger.net.codec import decode_body
-from skyledger.net.frames import HEADER, Frame, FrameDecoder, FrameError, FrameKind, encode_prefix
-from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode
+from skyledger.net.frames import (
+    HEADER,
+    MAX_FRAME_BYTES,
+    Frame,
+    FrameDecoder,
+    FrameError,
+    FrameKind,
+    encode_prefix,
+    split_frame,
+)
+from skyledger.net.rpc import ErrorCode
 from tests.net.harness import expect_error
 
+KINDS = [kind for kind in FrameKind if kind is not FrameKind.PART]
 FRAMES = st.builds(
-    Frame, st.sampled_from(FrameKind), st.integers(0, 2**64 - 1), st.binary(max_size=255), st.binary()
+    Frame, st.sampled_from(KINDS), st.integers(0, 2**64 - 1), st.binary(max_size=255), st.binary()
 )
 
 
@@ -29,6 +40,30 @@ def test_frames_survive_any_segmentation(frames, offsets):
 
 
 @settings(deadline=None)
+@given(st.lists(FRAMES, max_size=6), st.lists(st.integers(0, 400)), st.integers(1, 4))
+def test_split_frames_are_joined_after_any_segmentation(frames, offsets, max_frame_bytes):
+    with mock.patch("skyledger.net.frames.MAX_FRAME_BYTES", max_frame_bytes):
+        data = encode_frames(part for frame in frames for part in split_frame(frame))
+        decoder, decoded = FrameDecoder(), []
+        for start, end in itertools.pairwise([0, *sorted(offsets), None]):
+            decoded += decoder.decode_frames([data[start:end]])
+    assert decoded == frames
+    assert not (decoder.part_bytes or decoder.transfer_call_id)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "cause"), [([10, 10, 10], "message of 30 bytes exceeds"), ([9], "below the size")]
+)
+def test_parts_are_full_and_within_the_message_limit(monkeypatch, sizes, cause):
+    monkeypatch.setattr("skyledger.net.frames.MAX_FRAME_BYTES", 10)
+    monkeypatch.setattr("skyledger.net.frames.MAX_MESSAGE_BYTES", 25)
+    with pytest.raises(FrameError, match=cause):
+        FrameDecoder().decode_frames(
+            [encode_frames(Frame(FrameKind.PART, 1, b"", bytes(size)) for size in sizes)]
+        )
+
+
+@settings(deadline=None)
 @given(st.lists(FRAMES, min_size=1, max_size=3), st.integers(0, 60), st.binary(min_size=1))
 def test_corrupt_stream_is_rejected_or_decodes_to_its_own_prefix(frames, offset, corruption):
     data = encode_frames(frames)
@@ -38,9 +73,9 @@ def test_corrupt_stream_is_rejected_or_decodes_to_its_own_prefix(frames, offset,
 
 
 def test_size_limit_is_checked_before_the_body_arrives():
-    assert FrameDecoder().decode_frames([encode_prefix(FrameKind.REPLY, 1, b"", MAX_MESSAGE_BYTES)]) == []
+    assert FrameDecoder().decode_frames([encode_prefix(FrameKind.REPLY, 1, b"", MAX_FRAME_BYTES)]) == []
     with pytest.raises(FrameError, match="exceeds the limit"):
-        FrameDecoder().decode_frames([encode_prefix(FrameKind.REPLY, 1, b"", MAX_MESSAGE_BYTES + 1)])
+        FrameDecoder().decode_frames([encode_prefix(FrameKind.REPLY, 1, b"", MAX_FRAME_BYTES + 1)])
 
 
 def test_header_layout_is_stable():

@@ -11,13 +11,14 @@ from skyledger.net import certificates, codec
 from skyledger.net.frames import (
     HEADER,
     MAGIC,
+    MAX_FRAME_BYTES,
     VERSION,
     FrameDecoder,
     FrameKind,
     encode_prefix,
     encode_request_name,
 )
-from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Identity, Method
+from skyledger.net.rpc import ErrorCode, Identity, Method
 from skyledger.net.tls import AUTHORITY, Credentials, format_dns_name, get_certificate_path, get_key_path
 from tests.net.harness import ECHO, NOTIFY, TIMEOUT_S, expect_error, run_on_loop
 
@@ -127,7 +128,7 @@ async def test_malformed_frame_closes_only_its_connection(harness, caplog):
         (b"GET / HTTP/1.1\r\n\r\n", "magic"),
         (HEADER.pack(MAGIC, VERSION + 1, FrameKind.PING, 0, 0, 0), "version 7, expected 6"),
         (HEADER.pack(MAGIC, VERSION, 99, 0, 0, 0), "unknown kind 99"),
-        (encode_prefix(FrameKind.REQUEST, 1, b"", MAX_MESSAGE_BYTES + 1), "exceeds the limit"),
+        (encode_prefix(FrameKind.REQUEST, 1, b"", MAX_FRAME_BYTES + 1), "exceeds the limit"),
         (encode_prefix(FrameKind.REPLY, 1, b"", 0), "unexpected REPLY"),
         (ECHO_FRAME + encode_prefix(FrameKind.TUNNEL, 2, b"b-store-0", 0), "unexpected TUNNEL"),
     ):
@@ -135,25 +136,6 @@ async def test_malformed_frame_closes_only_its_connection(harness, caplog):
         assert reason in str(codec.decode_error(frame.body))
         assert reason in caplog.text
         await client.check_echo(SERVER)
-
-
-@run_on_loop
-async def test_only_a_method_with_a_large_reply_may_exceed_the_limit(harness, monkeypatch):
-    async def build_reply(_caller, _request):
-        return expected
-
-    monkeypatch.setattr(codec, "MAX_MESSAGE_BYTES", 1000)
-    monkeypatch.setattr("skyledger.net.frames.MAX_MESSAGE_BYTES", 1000)
-    client, server = await harness.start_processes("b-store-0", SERVER)
-    expected = bytes(range(256)) * 10
-    small = Method("test.small", bytes, bytes, remote_roles=ECHO.remote_roles)
-    large = Method("test.large", bytes, bytes, remote_roles=ECHO.remote_roles, has_large_reply=True)
-    for method in (small, large):
-        server.network.register_handler(method, build_reply)
-    calls = [client.start_call(SERVER, large) for _ in range(2)]
-    with expect_error(ErrorCode.INVALID, "exceeds the limit"):
-        await client.start_call(SERVER, small)
-    assert [await call for call in calls] == [expected] * 2
 
 
 @run_on_loop

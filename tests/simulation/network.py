@@ -13,13 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Role
-from skyledger.net.codec import decode_error, encode_error
+from skyledger.net.codec import decode_error, encode_body, encode_error
 from skyledger.net.endpoint import Endpoint
 from skyledger.net.expiry import ExpiryTracker
+from skyledger.net.outbound import MAX_QUEUED_BYTES
 from skyledger.net.rpc import (
     CONTROL_LANE,
     FIRST_DETOUR_LANE,
-    MAX_MESSAGE_BYTES,
     SINGLE_USE_LANE,
     ErrorCode,
     Identity,
@@ -35,7 +35,6 @@ from tests.simulation.links import DETOUR_DELAY_S, Topology, get_virtual_time, s
 from tests.simulation.loop import SimulatedProcess, get_current_process, raise_if_killed
 
 HEADER_BYTES = 32
-MAX_QUEUED_BYTES = MAX_MESSAGE_BYTES
 
 _get_decoder = functools.cache(msgspec.msgpack.Decoder)
 
@@ -59,13 +58,6 @@ class NetworkEvent(msgspec.Struct, frozen=True):
     reply: Any = None
     error: RpcError | None = None
     started_at: float = msgspec.field(default_factory=get_virtual_time)  # Of the request's handler.
-
-
-def _encode_message(method: Method, message: object, *, is_reply: bool) -> bytes:
-    payload = msgspec.msgpack.encode(message)
-    if len(payload) > MAX_MESSAGE_BYTES and not (is_reply and method.has_large_reply):
-        raise RpcError(ErrorCode.INVALID, f"{method.name}: {len(payload)} bytes exceed {MAX_MESSAGE_BYTES=}")
-    return payload
 
 
 class SimulatedNetwork(Endpoint):
@@ -145,7 +137,7 @@ class SimulatedNetwork(Endpoint):
         future: asyncio.Future | None,
         timeout_s: float = 0.0,
     ) -> None:
-        hello, payload = self.validator.hello, _encode_message(method, request, is_reply=False)
+        hello, payload = self.validator.hello, encode_body(request)
 
         def deliver_request() -> None:
             if server := connection.server:
@@ -203,7 +195,7 @@ class SimulatedNetwork(Endpoint):
             if refusal := self._fabric.find_refusal(event):
                 raise refusal
             reply = await handler(caller, request)
-            outcome = _encode_message(event.method, reply, is_reply=True)
+            outcome = encode_body(reply)
             event = replace(event, kind="reply", reply=reply)
         except RpcError as error:
             outcome, event = error, replace(event, kind="reply", error=error)

@@ -6,6 +6,7 @@ import pytest
 from pyroaring import BitMap
 
 from skyledger.protocol.control import ExcludeJobs, FenceSite, JobSet
+from skyledger.protocol.reuse import ADOPT_BLOCK
 from skyledger.release.exclusions import ExclusionEncoder
 from skyledger.release.operations import build_operations
 from tests.simulation.cluster import SimulatedCluster
@@ -47,3 +48,21 @@ def test_inherited_exclusion_names_the_operator_from_version_6() -> None:
             assert json.loads(line)["excluded_by"] == author
 
     run_graph(REPEATS, 3, check_authors, pipeline=SLOW_FIRST_INSTANCE)
+
+
+def test_inherited_exclusions_arrive_in_bounded_replies(monkeypatch) -> None:
+    async def exclude_block(cluster: SimulatedCluster) -> None:
+        cluster.fabric.observers.append(events.append)
+        graph = cluster.plan.graph
+        block = max(graph.stage_blocks["calibrate"], key=graph.job_counts.__getitem__)
+        assert graph.job_counts[block] > 2
+        jobs = JobSet(block, BitMap(range(graph.job_counts[block])).serialize())
+        await cluster.operators[LYRA].commit_action(None, ExcludeJobs([jobs]), "the shutter was stuck")
+
+    events = []
+    monkeypatch.setattr("skyledger.reuse.values.MAX_BATCH_JOBS", 1)
+    monkeypatch.setattr("skyledger.reuse.values.MAX_REPLY_BATCHES", 1)
+    cluster = run_graph(REPEATS, 1, exclude_block, pipeline=SLOW_FIRST_INSTANCE)
+    replies = [event.reply for event in events if event.method is ADOPT_BLOCK and event.reply]
+    assert max(len(reply.completions) for reply in replies) == 1
+    assert cluster.pipeline.count_starts("pixels") == 0

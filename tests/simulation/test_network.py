@@ -1,10 +1,11 @@
 import asyncio
 from random import Random
+from unittest import mock
 
 import pytest
 
 from skyledger.config.cluster import ClusterConfig, Role, SiteConfig
-from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Identity, Method, RpcError
+from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError
 from skyledger.system.clock import get_time
 from tests.simulation.loop import SimulatedProcess, get_current_process, run_simulation
 from tests.simulation.network import SimulatedFabric
@@ -74,7 +75,8 @@ async def test_rpc_error_reaches_caller_and_observer(harness):
 
 @simulate_test
 async def test_oversized_request_is_refused(harness):
-    await harness.check_call(ErrorCode.INVALID, 0, bytes(MAX_MESSAGE_BYTES))
+    with mock.patch("skyledger.net.codec.MAX_MESSAGE_BYTES", 1000):
+        await harness.check_call(ErrorCode.INVALID, 0, bytes(1000))
 
 
 def test_handler_exception_fails_the_simulation():

@@ -65,3 +65,15 @@ async def test_a_campaign_publishes_through_a_relay_after_a_power_loss(cluster: 
         host.start()
     await cluster.finish_campaign()
     assert not (await cluster.operators[LYRA].get_status()).sites[WESTHAVEN].stale
+
+
+@pytest.mark.slow
+def test_a_campaign_publishes_although_most_messages_exceed_a_frame(monkeypatch):
+    @simulate_cluster(has_finite_capacity=True)
+    async def run_campaign(cluster: SimulatedCluster) -> None:
+        await start_campaign(cluster)
+        await cluster.finish_campaign()
+
+    for module in ("frames", "stream"):
+        monkeypatch.setattr(f"skyledger.net.{module}.MAX_FRAME_BYTES", 128)
+    run_campaign()

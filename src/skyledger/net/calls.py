@@ -50,7 +50,6 @@ class Method(Generic[RequestT, ReplyT]):
     is_long_poll: bool = False
     is_diagnostic: bool = False  # A node answers diagnostic calls even from another cluster.
     allows_readers: bool = False  # Readers may call it wherever operators may. It must change nothing.
-    has_large_reply: bool = False  # The reply grows with the ledger, and may exceed MAX_MESSAGE_BYTES.
 
     def is_allowed(self, caller: Identity, server_site: str) -> bool:
         roles = self.local_roles if caller.site == server_site else self.remote_roles

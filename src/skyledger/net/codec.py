@@ -31,12 +31,6 @@ def encode_body(value: object) -> bytes:
     return body
 
 
-def encode_body_parts(value: object) -> list[bytes]:
-    """Return the slices of a body that may exceed MAX_MESSAGE_BYTES."""
-    body = _encode(value)
-    return [body[offset : offset + MAX_MESSAGE_BYTES] for offset in range(0, len(body), MAX_MESSAGE_BYTES)]
-
-
 def decode_body(body: memoryview, value_type: type[ValueT]) -> ValueT:
     cache_key: Any = value_type
     try:

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 from skyledger.net.codec import decode_body
 from skyledger.net.limited_log import RateLimitedLog
-from skyledger.net.limiter import AdmissionQueue, Limiter
+from skyledger.net.limiter import MAX_CALL_BYTES, AdmissionQueue, Limiter
 from skyledger.net.rpc import ErrorCode, Identity, Method, ReplyT, RequestT, RpcError
 from skyledger.net.tasks import cancel_tasks
 from skyledger.net.validation import Hello, PeerValidator
@@ -92,6 +92,9 @@ class Dispatcher:
         remote_site = None if caller.site == self._site else caller.site
         return self.limiter.get_queue(method.classify_call(caller), remote_site)
 
+    def grant_credit(self, method: Method[Any, Any], caller: Identity, size: int) -> None:
+        self.get_queue(method, caller).grant_credit(min(max(size, 0), MAX_CALL_BYTES))
+
     def start_call(
         self,
         entry: MethodEntry[Awaitable[Any]],
@@ -101,11 +104,11 @@ class Dispatcher:
         respond: Responder,
     ) -> ServerCall:
         """Raise `RpcError` if the call is refused. OVERLOADED costs neither decoding nor a task."""
-        queue = self.get_queue(entry[0], caller)
-        queue.admit_request(len(body))
+        queue, size = self.get_queue(entry[0], caller), min(len(body), MAX_CALL_BYTES)
+        queue.admit_request(size)
         request = decode_body(body, entry[0].request_type)
         deadline = get_time() + timeout_s
-        return self._add_call(ServerCall(entry, queue, caller, request, len(body), deadline, respond))
+        return self._add_call(ServerCall(entry, queue, caller, request, size, deadline, respond))
 
     async def call_locally(
         self, caller: Identity, method: Method[RequestT, ReplyT], request: RequestT

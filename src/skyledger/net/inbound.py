@@ -12,14 +12,14 @@ from functools import partial
 
 from skyledger.config.cluster import Role
 from skyledger.net import liveness
-from skyledger.net.codec import decode_body, encode_body, encode_body_parts, encode_error
+from skyledger.net.codec import decode_body, encode_body, encode_error
 from skyledger.net.disconnection import DisconnectionNotifier
 from skyledger.net.dispatch import Dispatcher, ServerCall
-from skyledger.net.frames import Frame, FrameError, FrameKind, decode_request_name
+from skyledger.net.frames import Frame, FrameDecoder, FrameError, FrameKind, decode_request_name
 from skyledger.net.limited_log import RateLimitedLog
 from skyledger.net.listener import HANDSHAKE_TIMEOUT_S
 from skyledger.net.relay import Relay
-from skyledger.net.rpc import ErrorCode, Identity, RpcError
+from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Identity, RpcError
 from skyledger.net.stream import FrameStream
 from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
@@ -80,6 +80,8 @@ class ServerState:
     tasks: TaskSet
     connections: set["InboundConnection"] = field(default_factory=set)
     handshakes: dict["InboundConnection", float] = field(default_factory=dict)  # Start times, ascending.
+    # The bytes of the PART frames that await their last frame. The least recently active connection is first.
+    part_bytes: dict["InboundConnection", int] = field(default_factory=dict)
     worker_inputs: WorkerInputQueue = field(default_factory=WorkerInputQueue)
     evicted_at: float = -math.inf
     max_connection_count: int = field(default_factory=_compute_connection_limit)
@@ -102,6 +104,17 @@ class ServerState:
             self.rejection_log.log_warning("closing the oldest of %d TLS handshakes", len(self.handshakes))
             connection.close("too many TLS handshakes")
         return True
+
+    def record_parts(self, connection: "InboundConnection", size: int) -> None:
+        """Bound the incomplete messages of all connections together.
+
+        Credit normally lets one arrive at a time, but it expires, and a dead client's parts stay buffered.
+        """
+        self.part_bytes.pop(connection, None)
+        if size:
+            self.part_bytes[connection] = size
+            while sum(self.part_bytes.values()) > MAX_MESSAGE_BYTES:
+                next(iter(self.part_bytes)).close(f"incomplete messages exceed {MAX_MESSAGE_BYTES} bytes")
 
     def can_admit_worker(self) -> bool:
         """Return whether another worker may connect, after closing idle ones' connections if necessary."""
@@ -169,6 +182,7 @@ class InboundConnection(FrameStream):
         if self.peer is None:
             return
         self._server.handshakes.pop(self, None)
+        self._server.record_parts(self, self._decoder.part_bytes)
         for frame in frames:
             if frame.kind is FrameKind.REQUEST or frame.kind is FrameKind.CREDIT:
                 self._receive_request(self.peer, frame)
@@ -201,6 +215,8 @@ class InboundConnection(FrameStream):
     def _handle_close(self, reason: str) -> None:
         self._server.connections.discard(self)
         self._server.handshakes.pop(self, None)
+        self._server.record_parts(self, 0)
+        self._decoder = FrameDecoder()  # Reference cycles would keep its buffers alive.
         self._handshake_timer.cancel()
         while self._calls:
             self._calls.popitem()[1].cancel()
@@ -223,7 +239,7 @@ class InboundConnection(FrameStream):
         try:
             entry = dispatcher.find_entry(dispatcher.handlers, caller, self.peer_hello, name)
             if frame.kind is FrameKind.CREDIT:
-                dispatcher.get_queue(entry[0], caller).grant_credit(max(decode_body(frame.body, int), 0))
+                dispatcher.grant_credit(entry[0], caller, decode_body(frame.body, int))
                 respond(None)
             else:
                 call = dispatcher.start_call(entry, caller, frame.body, timeout_s, respond)
@@ -234,16 +250,11 @@ class InboundConnection(FrameStream):
             respond(error)
 
     def _send_response(self, call_id: int, outcome: object) -> None:
-        call = self._calls.pop(call_id, None)
+        self._calls.pop(call_id, None)
         self._responded_at = self._loop.time()
         self._write_changed_hello()
         if isinstance(outcome, RpcError):
             self.write_frame(FrameKind.ERROR, call_id, body=encode_error(outcome))
-        elif call and call.method.has_large_reply:
-            *parts, last_part = encode_body_parts(outcome)
-            for part in parts:
-                self.write_frame(FrameKind.REPLY_PART, call_id, body=part)
-            self.write_frame(FrameKind.REPLY, call_id, body=last_part)
         else:
             self.write_frame(FrameKind.REPLY, call_id, body=encode_body(outcome))
 

@@ -27,6 +27,8 @@ TARGET_DELAY_S = 2.0  # A queue with a longer delay is overloaded.
 MAX_DELAY_S = 20.0
 MAX_CALLER_BACKOFF_S = 5.0  # A refused caller may wait this much longer than `retry_after_s`.
 MAX_ADMITTED_BYTES = 256 << 20  # For each class.
+# A larger request counts as this size, so its class admits one such request, and small ones beside it.
+MAX_CALL_BYTES = MAX_ADMITTED_BYTES * 5 // 8
 MIN_CALL_BYTES = 2048  # The memory of a call's task. It bounds the number of small calls.
 LARGE_BODY_BYTES = 256 << 10  # A caller obtains credit before it sends a larger request.
 

@@ -11,7 +11,7 @@ from typing import Any
 from skyledger.config.cluster import Node
 from skyledger.net import liveness
 from skyledger.net.codec import decode_error, encode_body
-from skyledger.net.frames import Frame, FrameError, FrameKind, encode_request_name
+from skyledger.net.frames import MIN_TRANSFER_BYTES, Frame, FrameError, FrameKind, encode_request_name
 from skyledger.net.limiter import LARGE_BODY_BYTES
 from skyledger.net.rpc import ErrorCode, Identity, Method, RpcError, TrafficClass
 from skyledger.net.sockets import DialError
@@ -35,7 +35,6 @@ class OutboundConnection(FrameStream):
         self._call_ids = itertools.count(1)
         self._calls: dict[int, asyncio.Future[memoryview]] = {}
         self._timeouts: dict[int, asyncio.TimerHandle] = {}  # By call id.
-        self._reply_parts: dict[int, list[memoryview]] = {}  # By the id of a call with `has_large_reply`.
         self._long_polls: set[int] = set()  # The ids of calls whose reply is not due yet.
         self._handshake_ended = asyncio.Event()
         self._queue_drained = asyncio.Event()
@@ -113,8 +112,7 @@ class OutboundConnection(FrameStream):
             frame_name = encode_request_name(frame_name, min(deadline, get_deadline()) - now)
         self.write_frame(kind, call_id, frame_name, body)
         is_transfer = method is not None and method.traffic_class is not TrafficClass.CONTROL
-        if method and method.has_large_reply:
-            self._reply_parts[call_id], is_transfer = [], True
+        is_transfer |= len(body) >= MIN_TRANSFER_BYTES
         if method and method.is_long_poll:
             # Keepalives start late, but in time to tell a busy server from a silent one.
             self._long_polls.add(call_id)
@@ -129,7 +127,6 @@ class OutboundConnection(FrameStream):
         finally:
             self._timeouts.pop(call_id).cancel()
             del self._calls[call_id]
-            self._reply_parts.pop(call_id, None)
             self._long_polls.discard(call_id)
             if reply.cancelled():
                 self.write_frame(FrameKind.CANCEL, call_id)
@@ -162,11 +159,7 @@ class OutboundConnection(FrameStream):
             reply = self._calls.get(call_id)
             if kind is FrameKind.REPLY:
                 if reply is not None and not reply.done():
-                    parts = self._reply_parts.get(call_id)
-                    reply.set_result(memoryview(b"".join([*parts, body])) if parts else body)
-            elif kind is FrameKind.REPLY_PART:
-                if call_id in self._reply_parts:
-                    self._reply_parts[call_id].append(body)
+                    reply.set_result(body)
             elif kind is FrameKind.ERROR:
                 if call_id == 0:
                     raise FrameError(f"the server rejected the connection: {decode_error(body)}")
@@ -205,7 +198,8 @@ class OutboundConnection(FrameStream):
 
     def _expire_call(self, call_id: int, name: str, sent_at: float, is_transfer: bool) -> None:
         reply, now = self._calls[call_id], self._loop.time()
-        if is_transfer and (self._decoder.has_partial_frame or self._is_writing_paused):
+        is_link_busy = self._decoder.has_partial_frame or self._is_writing_paused
+        if (is_transfer and is_link_busy) or self._decoder.transfer_call_id == call_id:
             # A repeated call would lose its progress. `_check_liveness` still detects a silent server.
             self._watch_call(call_id, name, now, now + (now - sent_at), is_transfer)
             return

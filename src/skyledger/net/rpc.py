@@ -16,7 +16,7 @@ from skyledger.net.limiter import Limiter
 from skyledger.net.retries import RetryBudget
 from skyledger.net.validation import PeerValidator
 
-MAX_MESSAGE_BYTES = 64 << 20
+MAX_MESSAGE_BYTES = 4 << 30  # Of any request, reply or one-way message.
 CONTROL_LANE = 0
 FIRST_DETOUR_LANE = 1000  # Lanes from this one on always pass through the third site.
 FRONT_END_LANE = -1  # From a worker to the front end of a store, which is a process of its own.

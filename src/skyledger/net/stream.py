@@ -14,7 +14,15 @@ import msgspec
 
 from skyledger.config.cluster import Role
 from skyledger.net.expiry import Expiry, describe_certificate
-from skyledger.net.frames import Frame, FrameDecoder, FrameError, FrameKind, encode_prefix
+from skyledger.net.frames import (
+    MAX_FRAME_BYTES,
+    Frame,
+    FrameDecoder,
+    FrameError,
+    FrameKind,
+    encode_prefix,
+    split_frame,
+)
 from skyledger.net.rpc import Identity
 from skyledger.net.tls import Credentials, format_dns_name
 from skyledger.net.validation import INITIAL_HELLO, Hello, PeerValidator
@@ -71,9 +79,15 @@ class FrameStream(asyncio.Protocol, abc.ABC):
     def _handle_close(self, reason: str) -> None:
         """Called once, when the stream ends."""
 
-    def write_frame(self, kind: FrameKind, call_id: int = 0, name: bytes = b"", body: bytes = b"") -> None:
+    def write_frame(
+        self, kind: FrameKind, call_id: int = 0, name: bytes = b"", body: bytes | memoryview = b""
+    ) -> None:
         """Queue a frame. The frames of one loop iteration share TLS records and a system call."""
         if self.close_reason is not None:
+            return
+        if len(body) > MAX_FRAME_BYTES:
+            for frame in split_frame(Frame(kind, call_id, name, memoryview(body))):
+                self.write_frame(*frame)
             return
         if not self._write_queue:
             self._loop.call_soon(self._flush_queue)

@@ -251,13 +251,7 @@ _REGISTRY = (Role.REGISTRY,)
 PROPOSE_COMMAND = Method("ledger.propose", Proposal, Decision, _REGISTRY, _REGISTRY)
 CONFIRM_POSITION = Method("ledger.confirm_position", HistoryPosition, int, _REGISTRY, _REGISTRY)
 READ_CHANGES = Method(
-    "ledger.read_changes",
-    HistoryPosition,
-    LedgerChanges,
-    _REGISTRY,
-    _REGISTRY,
-    is_cancellable=True,
-    has_large_reply=True,
+    "ledger.read_changes", HistoryPosition, LedgerChanges, _REGISTRY, _REGISTRY, is_cancellable=True
 )
 _OPERATORS = (Role.OPERATOR,)
 _MEMBERS = (Role.REGISTRY, Role.OPERATOR)

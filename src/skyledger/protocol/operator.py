@@ -303,13 +303,7 @@ GET_OUTLINE = Method(
     "campaign.outline", CampaignQuery, CampaignOutline, _OPERATOR, _OPERATOR, allows_readers=True
 )
 GET_RECORDS = Method(
-    "campaign.records",
-    CampaignQuery,
-    CampaignRecords,
-    _OPERATOR,
-    _OPERATOR,
-    allows_readers=True,
-    has_large_reply=True,
+    "campaign.records", CampaignQuery, CampaignRecords, _OPERATOR, _OPERATOR, allows_readers=True
 )
 LIST_CAMPAIGNS = Method("campaign.list", type(None), list[CampaignListing], _OPERATOR, allows_readers=True)
 # A linearizable read of the ledger. Once the site's copy is current, it names `list_current_campaigns`.

@@ -212,9 +212,7 @@ def compute_probe_interval(store_count: int) -> float:
 
 # Any registry node that is a voter answers READ_ROWS; only the leader answers the others.
 READ_ROWS = Method("registry.read_rows", RowsRequest, RowsReply, local_roles=(Role.STORE,))
-SEND_HEARTBEAT = Method(
-    "registry.heartbeat", StoreHeartbeat, RetentionUpdate, local_roles=(Role.STORE,), has_large_reply=True
-)
+SEND_HEARTBEAT = Method("registry.heartbeat", StoreHeartbeat, RetentionUpdate, local_roles=(Role.STORE,))
 # A store's name, while its heartbeat is overdue and its event loop is busy but not hung (R15.2).
 REPORT_BUSY = Method("registry.store_is_busy", str, type(None), local_roles=(Role.STORE,))
 # Whether the position is in the history of the site's current leader (R22).

@@ -8,7 +8,7 @@ from functools import partial
 from random import Random
 from typing import Generic, Protocol, TypeVar
 
-from skyledger.net.rpc import MAX_MESSAGE_BYTES, ErrorCode, Network, RpcError
+from skyledger.net.rpc import ErrorCode, Network, RpcError
 from skyledger.raft.driver import Driver, Service
 from skyledger.raft.errors import RestartRequiredError
 from skyledger.raft.leader import Leader
@@ -22,7 +22,7 @@ __all__ = ["Limits", "RaftGroup", "RestartRequiredError", "StateMachine", "Timin
 
 logger = logging.getLogger(__name__)
 
-MAX_ENTRY_BYTES = MAX_MESSAGE_BYTES // 2
+MAX_ENTRY_BYTES = 32 << 20
 APPLY_SLICE_S = 0.01  # The event loop runs between slices, and between batches.
 APPLY_BATCH_ENTRIES = 256
 APPLY_BATCH_BYTES = 8 << 20

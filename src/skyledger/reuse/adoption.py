@@ -34,11 +34,13 @@ Packs = list[tuple[FileRef, Contents]]
 async def adopt_block(stores: StoreClient, request: AdoptionRequest) -> AdoptionReply:
     first = await asyncio.to_thread(_FirstBlock, request, await stores.read_file(request.first_manifest))
     excluded_jobs, adoptable_jobs = first.classify_jobs()
+    size = values.MAX_BATCH_JOBS
+    excluded_count = min(len(excluded_jobs), size * values.MAX_REPLY_BATCHES)
     completions = [
-        first.build_exclusions(excluded_jobs[start : start + values.MAX_BATCH_JOBS])
-        for start in range(0, len(excluded_jobs), values.MAX_BATCH_JOBS)
+        await asyncio.to_thread(first.build_exclusions, excluded_jobs[start : start + size])
+        for start in range(0, excluded_count, size)
     ]
-    remaining_jobs = BitMap(adoptable_jobs.tolist())
+    remaining_jobs = BitMap([*adoptable_jobs.tolist(), *excluded_jobs[excluded_count:].tolist()])
     for indexes in islice(values.split_jobs(first.locations, adoptable_jobs), values.MAX_REPLY_BATCHES):
         remaining_jobs -= BitMap((jobs := adoptable_jobs[indexes]).tolist())
         outputs = await values.read_values(stores, first.locations, jobs, request.skips_unreachable)
