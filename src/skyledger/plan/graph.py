@@ -1,7 +1,7 @@
 """The block graph: all that the ledger and the schedulers know about a plan."""
 
 import itertools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from typing import Annotated
 
@@ -162,8 +162,13 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
         return parts
 
     @cached_property
-    def _shard_exposures(self) -> list[list[int]]:
-        return _transpose_edges(self.exposure_overlaps, self.shard_count)
+    def _shard_exposures(self) -> list[set[int]]:
+        return list(map(set, _transpose_edges(self.exposure_overlaps, self.shard_count)))
+
+    @cached_property
+    def _exposure_images(self) -> list[list[int]]:
+        """By offset of an exposure block: the ascending offsets of the detector blocks with its images."""
+        return _transpose_edges(map(self._find_image_exposures, self.image_blocks), len(self.exposure_shards))
 
     @cached_property
     def patch_job_count(self) -> int:
@@ -187,9 +192,8 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
 
         The edges come from bounding shapes, so no job may read some of these blocks.
         """
-        source_blocks = self.stage_blocks[source]
-        offsets = self._list_source_offsets(block, self.stages_by_name[source].dimension)
-        return list(source_blocks) if offsets is None else [source_blocks.start + item for item in offsets]
+        get_offsets = self._select_offset_getter(self.get_dimension(block), self.stages_by_name[source])
+        return list(map(self.stage_blocks[source].__getitem__, get_offsets(self.get_offset(block))))
 
     def is_shard(self, block: int) -> bool:
         return block < len(self.shard_centers)
@@ -249,33 +253,38 @@ class BlockGraph(StoredMap, frozen=True, dict=True):
                 for name in filter(None, (*stage.sources, stage.repeats))
                 if (self.stages_by_name[name].phase == stage.phase) == is_local
             ]
+            blocks = self.stage_blocks[stage.name]
             for source in sorted(set(sources), key=lambda name: self.stage_blocks[name].start):
-                for block in self.stage_blocks[stage.name]:
-                    edges[block] += self.list_source_blocks(block, source)
+                get_offsets = self._select_offset_getter(stage.dimension, self.stages_by_name[source])
+                get_block = list(self.stage_blocks[source]).__getitem__  # The edges share its integers.
+                for offset, inputs in enumerate(edges[blocks.start : blocks.stop]):
+                    inputs += map(get_block, get_offsets(offset))
         return edges
 
-    def _list_source_offsets(self, block: int, source: Dimension) -> Sequence[int] | None:
-        """Return the ascending indexes in a stage of the dimension `source`, or None for all its blocks."""
-        reader, offset = self.get_dimension(block), self.get_offset(block)
+    def _select_offset_getter(self, reader: Dimension, source_stage: Stage) -> Callable[[int], Iterable[int]]:
+        """The result maps the offset of a reading block to the ascending offsets of its source blocks."""
+        source, shard_count = source_stage.dimension, self.shard_count
         if Dimension.SURVEY in (reader, source):
-            return None
+            all_offsets = range(len(self.stage_blocks[source_stage.name]))
+            return lambda _: all_offsets
         if reader is source or (reader.has_patch and source.has_patch):
-            return (offset,)
-        shards = self.exposure_overlaps[offset] if reader is Dimension.EXPOSURE else self.get_shards(block)
-        if source.has_patch:
-            return shards
-        # An exposure block has an image of an image block only if it may overlap all of that block's shards.
-        if source is Dimension.EXPOSURE:
-            first, *others = (self._shard_exposures[shard] for shard in shards)
-            return sorted(set(first).intersection(*others))
-        blocks = {item for shard in shards for item in self.shard_images[shard]}
+            return lambda offset: (offset,)
         if reader is Dimension.EXPOSURE:
-            is_covered = set(shards).issuperset
-            blocks = {item for item in blocks if is_covered(self.image_shards[item])}
-        return [item - self.shard_count for item in sorted(blocks)]
+            return (self.exposure_overlaps if source.has_patch else self._exposure_images).__getitem__
+        if reader is Dimension.DETECTOR:
+            if source.has_patch:
+                return lambda offset: self.image_shards[shard_count + offset]
+            return lambda offset: sorted(self._find_image_exposures(shard_count + offset))
+        if source is Dimension.EXPOSURE:
+            return lambda shard: sorted(self._shard_exposures[shard])
+        return lambda shard: [block - shard_count for block in self.shard_images[shard]]
+
+    def _find_image_exposures(self, image_block: int) -> set[int]:
+        """An exposure block has an image of `image_block` only if it may overlap all of its shards."""
+        return set.intersection(*map(self._shard_exposures.__getitem__, self.image_shards[image_block]))
 
 
-def _transpose_edges(edges: Sequence[Sequence[int]], target_count: int) -> list[list[int]]:
+def _transpose_edges(edges: Iterable[Iterable[int]], target_count: int) -> list[list[int]]:
     transposed: list[list[int]] = [[] for _ in range(target_count)]
     for source, targets in enumerate(edges):
         for target in targets:
