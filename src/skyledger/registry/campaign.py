@@ -222,6 +222,8 @@ class SiteCampaign:
 
     def list_reader_sites(self, block: int) -> list[str]:
         """Return the other sites that will read `block`."""
+        if all(map(self.ledger.owned_blocks[self.site].__contains__, self.graph.readers[block])):
+            return []
         owners = {self.ledger.records[reader].owner for reader in self.ledger.list_unaccepted_readers(block)}
         return sorted(owners - {self.site})
 

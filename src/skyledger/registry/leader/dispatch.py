@@ -18,6 +18,7 @@ from skyledger.registry.leader.ledger_link import LedgerLink
 from skyledger.registry.leader.stores import StoreMonitor, format_stores
 from skyledger.registry.scheduling.dispatch import DispatchMachine
 from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
+from skyledger.registry.scheduling.pacing import Pace
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.registry.scheduling.sessions import Session
 from skyledger.system.clock import get_time, wait_for_event
@@ -67,6 +68,10 @@ class Dispatcher:
         """Return None unless the site has the campaign's plan, and jobs remain."""
         running = self._machine.campaigns.get(campaign)
         return running.scheduler if running else None
+
+    @property
+    def pace(self) -> Pace:
+        return self._machine.pace
 
     @property
     def knows_all_leases(self) -> bool:
@@ -201,7 +206,7 @@ class Dispatcher:
                     can_checkpoint=self._link.is_fresh,
                     free_bytes=self._stores.compute_free_bytes(),
                 )
-            self._context.commit_interval_s = self._machine.pace.commit_interval_s
+            self._context.commit_interval_s = self.pace.commit_interval_s
             changes = (WorkerChange(name, False) for name in self._machine.list_departed_front_ends())
             await asyncio.gather(*map(self._context.commit_entry, changes))
         return TICK_INTERVAL_S

@@ -73,7 +73,8 @@ class QueryHandler:
             await self.build_status(campaign)
         if not campaigns:
             await self.build_status(None)
-        return SAMPLE_INTERVAL_S * math.sqrt(len(campaigns) or 1)  # Each status visits every campaign.
+        interval_s = SAMPLE_INTERVAL_S + self._campaigns.dispatcher.pace.scan_delay_s
+        return interval_s * math.sqrt(len(campaigns) or 1)  # Each status visits every campaign.
 
     async def get_status(self, _caller: Identity, query: CampaignQuery) -> Status:
         context = self._context

@@ -1,5 +1,6 @@
 """Passes the sites' reports to the `ReassignmentMachine`, and executes its instructions."""
 
+import asyncio
 import logging
 
 from skyledger.protocol.ledger import Reassign, Rejoin
@@ -53,6 +54,8 @@ class Reassigner:
             scheduler=self._dispatcher.scheduler,
         )
         await self._handle_event(event)
+        if delay_s := self._dispatcher.site.pace.scan_delay_s:
+            await asyncio.sleep(delay_s)
         return REVIEW_INTERVAL_S if self._machine.tracks_own_site else None
 
     async def _handle_event(self, event: Event) -> None:

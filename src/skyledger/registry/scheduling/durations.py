@@ -1,6 +1,7 @@
 """Estimates of job durations, from what workers have recently observed."""
 
 import functools
+import itertools
 import math
 from collections import deque
 from collections.abc import Mapping
@@ -37,7 +38,8 @@ class _StageDurations:
         self._jobs_until_update -= job_count
         self._job_count += job_count
         if self._jobs_until_update <= 0:
-            seconds, depths, counts = np.array(self._samples).T
+            values = np.fromiter(itertools.chain.from_iterable(self._samples), float)
+            seconds, depths, counts = values.reshape(-1, 3).T
             p90_s = np.quantile(seconds, 0.9, weights=counts, method="inverted_cdf")
             self.estimate = Estimate(
                 float(np.average(seconds, weights=counts)), float(p90_s), self._job_count

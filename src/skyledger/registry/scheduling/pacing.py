@@ -14,6 +14,7 @@ MAX_RUNNABLE_SHARE = 0.05  # The poll interval, as a fraction of the site's runn
 # A worker is refilled below 1.75 horizons, so it has more jobs left when a delayed poll arrives, not fewer.
 HORIZON_TO_DELAY_RATIO = 1.25
 COMMITS_PER_POLL_DELAY = 16
+SCAN_TO_POLL_DELAY_RATIO = 2.0
 
 
 class Pace(NamedTuple):
@@ -27,6 +28,11 @@ class Pace(NamedTuple):
     def commit_interval_s(self) -> float:
         """Reports, seals and receipts wait for a multiple of this time, unless it is 0."""
         return self.poll_delay_s / COMMITS_PER_POLL_DELAY
+
+    @property
+    def scan_delay_s(self) -> float:
+        """Added to the interval of the scans of all sites' unaccepted blocks."""
+        return SCAN_TO_POLL_DELAY_RATIO * self.poll_delay_s
 
 
 def choose_pace(worker_count: int, runnable_s: float, mean_job_s: float) -> Pace:
