@@ -1,15 +1,16 @@
 """Every Parquet file of a new release has only encodings that Spark and fastparquet decode correctly."""
 
 import dataclasses
-import functools
 import types
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from skyledger.formats import catalog
 from skyledger.release.verify import verify_release
-from tests.release.campaigns import TableCampaign
+from tests.release import campaigns
+from tests.release.campaigns import FakeCampaign, TableCampaign
 
 PORTABLE_ENCODINGS = {"PLAIN", "RLE", "RLE_DICTIONARY"}
 
@@ -40,6 +41,28 @@ def test_manifest_has_no_empty_page(intact_release):
     assert {chunk.compression for chunk in chunks if chunk.has_dictionary_page} == {"ZSTD"}
 
 
+class DenseCampaign(FakeCampaign):
+    """Every fourth patch has enough rows for a compact leaf."""
+
+    def make_catalog(self, patch):
+        table = super().make_catalog(patch)
+        return pa.concat_tables([table] * catalog.MIN_COMPACT_ROWS) if patch % 4 == 0 else table
+
+
+@pytest.mark.slow
+def test_compact_leaf_is_never_a_partition(plan, tmp_path, monkeypatch):
+    def encode_compact_leaf(*arguments):
+        return catalog.encode_leaf_with_cells(*arguments, allows_compact=True)[0]
+
+    monkeypatch.setattr(campaigns, "encode_leaf", encode_compact_leaf)
+    plan = dataclasses.replace(plan, catalog_partition_mib=0)
+    directory = DenseCampaign(plan).publish_and_export(tmp_path / "release")
+    paths = [*directory.rglob("*.parquet"), *directory.rglob("_metadata")]
+    assert set().union(*map(list_encodings, paths)) <= PORTABLE_ENCODINGS
+    assert (directory / "leaves/catalog").exists()
+    assert verify_release(directory).problems == []
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("has_earlier_leaves", [False, True])
 def test_release_has_only_portable_encodings(table_campaign, tmp_path, monkeypatch, has_earlier_leaves):
@@ -47,7 +70,10 @@ def test_release_has_only_portable_encodings(table_campaign, tmp_path, monkeypat
     with monkeypatch.context() as patches:
         if has_earlier_leaves:
             encodings = {"patch": "DELTA_BINARY_PACKED", "ra": "BYTE_STREAM_SPLIT"}
-            writer = functools.partial(pq.ParquetWriter, column_encoding=encodings)
+
+            def writer(*arguments, **options):
+                return pq.ParquetWriter(*arguments, **options | {"column_encoding": encodings})
+
             patches.setattr(catalog, "pq", types.SimpleNamespace(**vars(pq) | {"ParquetWriter": writer}))
         campaign = TableCampaign(plan)
     directory = campaign.publish_and_export(tmp_path / "release")

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from skyledger.formats.catalog import decode_table
@@ -89,3 +90,16 @@ def test_unmatched_source_in_another_patch_is_counted():
     encoded = encoder.encode_tables({"catalog": pa.table({}), "shapes": pa.table(shapes)})
     assert decode_table(encoded["shapes"].leaf.contents)["object_id"].to_pylist() == [None]
     assert (encoded["shapes"].summary.dropped_count, encoded["shapes_unlocated"].leaf.row_count) == (1, 0)
+
+
+def test_only_a_leaf_that_no_stage_reads_is_compact():
+    encoder, job = create_encoder("measure")
+    offsets = np.random.default_rng(0).uniform(-0.01, 0.01, (2, 2000))
+    table = pa.table({"ra": job.ra + offsets[0], "dec": job.dec + offsets[1]})
+    encoded = encoder.encode_tables({"catalog": table, "shapes": table})
+    catalog, shapes = (encoded[name].leaf.contents for name in ("catalog", "shapes"))
+    assert decode_table(shapes).columns[3:] == decode_table(catalog).columns[3:]
+    assert (
+        "BYTE_STREAM_SPLIT" not in pq.read_metadata(pa.BufferReader(catalog)).row_group(0).column(3).encodings
+    )
+    assert len(shapes) < 0.85 * len(catalog)

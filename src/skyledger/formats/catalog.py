@@ -33,6 +33,10 @@ PARTITION_COLUMNS = ("Norder", "Dir", "Npix")  # Readers derive these from a lea
 _MAX_GROUP_ROWS = 8192  # A cone search reads whole row groups (journal/catalog-server.md).
 _MAX_GROUP_ARRAY_BYTES = 8 << 20  # Of text and arrays, whose size the number of rows does not bound.
 _MIN_ZSTD_ROWS = 500  # In a smaller leaf, zstd doubles the time to write for a few percent of the bytes.
+# Only a leaf within these limits may be *compact*: a quarter smaller, in an encoding that some readers lack.
+# So no such leaf is a partition, and by default it is merged anyway. Releases depend on these two values.
+MIN_COMPACT_ROWS = 500
+MAX_COMPACT_BYTES = 4 << 20
 
 
 class Leaf(NamedTuple):
@@ -48,7 +52,7 @@ def encode_leaf(table: pa.Table, patch: int, order: int, id_column: str = "objec
 
 
 def encode_leaf_with_cells(
-    table: pa.Table, patch: int, order: int, id_column: str = "object_id"
+    table: pa.Table, patch: int, order: int, id_column: str = "object_id", *, allows_compact: bool = False
 ) -> tuple[Leaf, IntArray]:
     """Also return the `_healpix_29` of each row of `table`."""
     if not table.num_rows:
@@ -61,7 +65,8 @@ def encode_leaf_with_cells(
     table, cells, rows = locate_rows(table, patch, order)
     first_id = int(patch) * OBJECTS_PER_PATCH
     ids = convert_to_arrow(np.arange(first_id, first_id + len(rows)))
-    return build_leaf(convert_durations(table), rows, patch, cells[rows], (id_column, ids)), cells
+    table = convert_durations(table)
+    return build_leaf(table, rows, patch, cells[rows], (id_column, ids), allows_compact=allows_compact), cells
 
 
 def locate_rows(table: pa.Table, patch: int, order: int) -> tuple[pa.Table, IntArray, IntArray]:
@@ -84,7 +89,13 @@ def compute_row_cells(table: pa.Table) -> tuple[pa.Table, NDArray[np.int64]]:
 
 
 def build_leaf(
-    table: pa.Table, rows: IntArray, patch: int, cells: IntArray, id_column: tuple[str, pa.Array]
+    table: pa.Table,
+    rows: IntArray,
+    patch: int,
+    cells: IntArray,
+    id_column: tuple[str, pa.Array],
+    *,
+    allows_compact: bool,
 ) -> Leaf:
     """Encode these `rows` of `table`, after their `cells`, the named column of their ids, and `patch`."""
     if not len(rows):
@@ -95,7 +106,7 @@ def build_leaf(
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
     leaf = pa.Table.from_arrays(columns, [INDEX_COLUMN, id_column[0], "patch", *table.schema.names])
-    return _encode_leaf_rows(leaf, table.schema, table.num_rows - len(rows))
+    return _encode_leaf_rows(leaf, table.schema, table.num_rows - len(rows), allows_compact=allows_compact)
 
 
 def encode_rows_as_leaf(table: pa.Table) -> Leaf:
@@ -103,12 +114,15 @@ def encode_rows_as_leaf(table: pa.Table) -> Leaf:
     return _encode_leaf_rows(pa.Table.from_arrays(table.columns, table.schema.names), table.schema, 0)
 
 
-def _encode_leaf_rows(rows: pa.Table, described_schema: pa.Schema, dropped_row_count: int) -> Leaf:
+def _encode_leaf_rows(
+    rows: pa.Table, described_schema: pa.Schema, dropped_row_count: int, *, allows_compact: bool = False
+) -> Leaf:
     check_distinct_names(rows.schema.names)  # With the added columns.
     metadata = _encode_column_metadata(described_schema)
     schema_id = xxhash.xxh3_64_intdigest(bytes(rows.schema.serialize()) + metadata) >> 1
     try:
-        return Leaf(_write_parquet(rows, metadata), rows.num_rows, schema_id, dropped_row_count)
+        contents = _write_compact_leaf(rows, metadata) if allows_compact else None
+        return Leaf(contents or _write_parquet(rows, metadata), rows.num_rows, schema_id, dropped_row_count)
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
 
@@ -214,7 +228,20 @@ def has_earlier_encoding(leaf: Buffer) -> bool:
     return any("DELTA_BINARY_PACKED" in chunks.column(index).encodings for index in range(len(ADDED_COLUMNS)))
 
 
-def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
+def _write_compact_leaf(leaf: pa.Table, column_metadata: bytes) -> bytes | None:
+    """Return None if `leaf` is outside the limits. A reader without this encoding raises an error."""
+    if leaf.num_rows < MIN_COMPACT_ROWS or leaf.nbytes > MAX_COMPACT_BYTES:
+        return None
+    # The writer takes a name as a path, in which a dot selects a nested field.
+    floats = (
+        field.name for field in leaf.schema if pa.types.is_floating(field.type) and "." not in field.name
+    )
+    encodings = dict.fromkeys([*leaf.schema.names[: len(ADDED_COLUMNS)], *floats], "BYTE_STREAM_SPLIT")
+    contents = _write_parquet(leaf, column_metadata, encodings)
+    return contents if len(contents) <= MAX_COMPACT_BYTES else None
+
+
+def _write_parquet(table: pa.Table, column_metadata: bytes, encodings: dict[str, str] | None = None) -> bytes:
     sink, schema = pa.BufferOutputStream(), table.schema
     array_bytes = sum(
         table.column(index).nbytes
@@ -225,6 +252,7 @@ def _write_parquet(table: pa.Table, column_metadata: bytes) -> bytes:
         sink,
         schema,
         use_dictionary=False,
+        column_encoding=encodings,
         compression="zstd" if table.num_rows >= _MIN_ZSTD_ROWS else "snappy",
         write_statistics=[INDEX_COLUMN],
         data_page_version=DATA_PAGE_VERSION,

@@ -88,7 +88,13 @@ def index_leaf_objects(contents: Buffer, patch: int) -> Objects:
 
 
 def encode_table_leaves(
-    table: pa.Table, objects: Objects | None, patch: int, order: int, *, allows_unlocated: bool
+    table: pa.Table,
+    objects: Objects | None,
+    patch: int,
+    order: int,
+    *,
+    allows_unlocated: bool,
+    allows_compact: bool = False,
 ) -> TableLeaves:
     """`objects` is None for an independent table. Raises `ValueError` for an invalid table."""
     if not table.num_rows:
@@ -104,9 +110,9 @@ def encode_table_leaves(
         )
     validate_column_names(names, (INDEX_COLUMN, "patch", *OBJECT_POSITION_COLUMNS))
     if objects:
-        return _encode_dependent_table(table, objects, patch, order, allows_unlocated)
+        return _encode_dependent_table(table, objects, patch, order, allows_unlocated, allows_compact)
     located, unlocated = split_unlocated_rows(table) if allows_unlocated else (table, table[:0])
-    leaf, cells = encode_leaf_with_cells(located, patch, order, ROW_ID_COLUMN)
+    leaf, cells = encode_leaf_with_cells(located, patch, order, ROW_ID_COLUMN, allows_compact=allows_compact)
     return TableLeaves(leaf, located, unlocated, cells)
 
 
@@ -127,7 +133,7 @@ def split_unlocated_objects(catalog: pa.Table) -> tuple[pa.Table, pa.Table]:
 
 
 def _encode_dependent_table(
-    table: pa.Table, objects: Objects, patch: int, order: int, allows_unmatched: bool
+    table: pa.Table, objects: Objects, patch: int, order: int, allows_unmatched: bool, allows_compact: bool
 ) -> TableLeaves:
     """A row without an object is located by its own position, if it has one, and gets a null `object_id`."""
     _validate_own_declinations(table)
@@ -154,7 +160,7 @@ def _encode_dependent_table(
     rows = np.flatnonzero(is_kept)
     rows = rows[np.lexsort((ids[rows], cells[rows]))]
     id_column = "object_id", convert_to_arrow(ids[rows], is_unmatched[rows])
-    leaf = build_leaf(table, rows, patch, cells[rows], id_column)
+    leaf = build_leaf(table, rows, patch, cells[rows], id_column, allows_compact=allows_compact)
     leaf = leaf._replace(dropped_row_count=int((is_own & ~is_kept).sum()))
     return TableLeaves(leaf, table, unlocated_rows, cells[is_own])
 

@@ -278,6 +278,7 @@ class PatchBatch(JobBatch[PatchJob]):
     input_radius_deg: float = 180.0
     stage_name: str = "patch"
     band: NDArray[np.str_] | None = None
+    read_outputs: frozenset[str] = frozenset()  # For the worker: those that the pipeline's own code reads.
 
     @property
     def corners(self) -> NDArray[np.float64]:

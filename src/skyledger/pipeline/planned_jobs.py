@@ -33,6 +33,10 @@ def build_planned_batch(
     if keys.patch is not None:
         fields |= keys.describe_keys(plan)
         fields["ra"], fields["dec"] = compute_centers(keys.patch, plan.patch_order)
+        readers = (name for name, spec in pipeline.stages.items() if not spec.is_gathering)
+        fields["read_outputs"] = frozenset(
+            item.output for reader in readers for item in pipeline.list_inputs(reader)
+        )
         radius_deg = plan.camera.detector_diameter_deg + compute_cell_radius_deg(plan.patch_order)
         return PatchBatch(order=plan.patch_order, input_radius_deg=radius_deg, **fields)
     if (rows := keys.exposure_index) is None:

@@ -216,6 +216,7 @@ async def build_catalog_documents(
             has_plain_encoding=True,
             flat_tables=flat_tables,
             has_flat_schemas=True,
+            has_compact_leaves=True,
         )
         return documents | {SETTINGS_PATH: layout.encode_json(_arrange_outputs(settings, records, plan))}
 

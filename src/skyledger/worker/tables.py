@@ -95,13 +95,14 @@ class TableEncoder:
             encode_table_leaves(table, objects, patch, order, allows_unlocated=True)
             return self._encode_flat_table(table), table[:0]
         allows_unlocated = self._allows_unlocated(name)
+        allows_compact = name not in batch.read_outputs  # A command may use any Parquet reader.
         own_cells: IntArray | None
         if name == CATALOG_OUTPUT:
             table, unlocated_rows = split_unlocated_objects(table) if allows_unlocated else (table, table[:0])
-            leaf, own_cells = encode_leaf_with_cells(table, patch, order)
+            leaf, own_cells = encode_leaf_with_cells(table, patch, order, allows_compact=allows_compact)
         else:
             leaf, table, unlocated_rows, own_cells = encode_table_leaves(
-                table, objects, patch, order, allows_unlocated=allows_unlocated
+                table, objects, patch, order, allows_unlocated=allows_unlocated, allows_compact=allows_compact
             )
         cone = None if objects else (batch.ra[self.index], batch.dec[self.index], batch.input_radius_deg)
         return EncodedTable(leaf, summarize_table(table, leaf, patch, order, cone, own_cells)), unlocated_rows

@@ -9,7 +9,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.formats.catalog import CATALOG_OUTPUT, INDEX_COLUMN, decode_table
+from skyledger.formats.catalog import (
+    CATALOG_OUTPUT,
+    INDEX_COLUMN,
+    MAX_COMPACT_BYTES,
+    MIN_COMPACT_ROWS,
+    decode_table,
+)
 from skyledger.formats.columns import DATA_PAGE_VERSION, convert_to_arrow, convert_to_numpy
 from skyledger.formats.flat_tables import JobKey
 from skyledger.formats.rows_header import Records
@@ -52,6 +58,7 @@ class CollectionSettings(StoredMap, frozen=True):
     # True from release format 6: the files of `flat_tables` store the Arrow schema, which has the units,
     # and derived files have `DATA_PAGE_VERSION`. Earlier releases keep their bytes.
     has_flat_schemas: bool = False
+    has_compact_leaves: bool = False  # True from release format 6. See `MAX_COMPACT_BYTES`.
 
     def list_stage_tables(self, stage: Stage) -> list[str]:
         """Return those of `tables` and `flat_tables` that `stage` publishes."""
@@ -140,7 +147,12 @@ class Table:
         """For each leaf, whether its bytes are those of a whole partition. Archives hold the others."""
         leaf_counts = np.diff(self.patches.searchsorted(self.partitions.stops), prepend=0)
         is_converted = self.name in self.settings.converted_tables
-        return np.repeat((leaf_counts == 1) & (not is_converted), leaf_counts)
+        is_file: BoolArray = np.repeat((leaf_counts == 1) & (not is_converted), leaf_counts)
+        if self.settings.has_compact_leaves:
+            is_file &= (self.leaves["row_count"] < MIN_COMPACT_ROWS) | (
+                self.leaves["size"] > MAX_COMPACT_BYTES
+            )
+        return is_file
 
     @cached_property
     def statistics_columns(self) -> list[str] | None:
