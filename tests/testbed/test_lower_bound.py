@@ -65,6 +65,17 @@ def test_slow_links_take_the_replicated_bytes(tmp_path):
     assert compute_lower_bound(scenario, JOB_COUNTS) == pytest.approx(expected_s)
 
 
+def test_limited_link_carries_fewer_bytes_until_its_fault_ends(tmp_path):
+    text = SCENARIO.replace("testbed = {", "testbed = { link_mbit_s = 0.004,")
+    fault = (
+        'at_s = 130; action = "limit_link"; site = "lyra"; peer = "eastfield"; mbit_s = 1e-3; duration_s = 80'
+    )
+    unlimited_s = compute_lower_bound(load_faults(tmp_path, text=text), JOB_COUNTS)
+    # Two of the twelve directions lose three quarters of their rate for 80 s.
+    limited_s = compute_lower_bound(load_faults(tmp_path, fault, text=text), JOB_COUNTS)
+    assert limited_s == pytest.approx(unlimited_s + 80 * 0.75 * 2 / 12)
+
+
 def test_campaign_without_surviving_slots_has_no_bound(tmp_path):
     sites = ("lyra", "westhaven", "northmoor", "eastfield")
     faults = (f'at_s = 1; action = "destroy_site"; site = "{site}"' for site in sites)

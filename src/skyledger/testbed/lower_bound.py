@@ -30,6 +30,13 @@ class _Outage(NamedTuple):
     slot_count: float
 
 
+class _LinkLimit(NamedTuple):
+    sites: set[str]
+    start_s: float
+    end_s: float
+    mbit_s: float
+
+
 def compute_lower_bound(scenario: Scenario, job_counts: Mapping[str, int]) -> float | None:
     """Return None unless the pipeline is synthetic, and the faults leave slots to finish it."""
     if (synthetic := scenario.campaign.pipeline.synthetic) is None:
@@ -127,6 +134,7 @@ class _Timeline:
         self._now_s = 0.0
         self._done_job_count = 0.0
         self._outages: list[_Outage] = []
+        self._link_limits: list[_LinkLimit] = []
         self._join_times_s = dict.fromkeys(scenario.list_sites_with(Action.ADD_SITE), math.inf)
         job_count = sum(stages.job_counts.values())
         triggers = ((fault.at_progress, fault) for fault in scenario.faults)
@@ -149,9 +157,8 @@ class _Timeline:
                         chain_s = max(chain_s, self._compute_interrupted_seconds(fault, stretch[0]))
             for name in offsets:
                 self._run_stage(name)
-            self._now_s = max(
-                self._now_s, started_at_s + max(chain_s, self._compute_transfer_seconds(stretch))
-            )
+            transfer_end_s = self._compute_transfer_end(stretch, started_at_s)
+            self._now_s = max(self._now_s, started_at_s + chain_s, transfer_end_s)
         return self._now_s
 
     def run_work(self, items: list[tuple[float, float]]) -> float:
@@ -172,10 +179,30 @@ class _Timeline:
             return fault.delay_s + (rerun_s if fault.action in _SITE_LOSSES else min(rerun_s, duration_s))
         return job_s
 
-    def _compute_transfer_seconds(self, stretch: list[str]) -> float:
-        link_count = sum(map(bool, self._slot_counts.values())) * (len(self._slot_counts) - 1)
-        bit_count = 8 * sum(map(self._stages.count_replicated_bytes, stretch))
-        return bit_count / (link_count * self._scenario.testbed.link_mbit_s * 1e6) if link_count else 0.0
+    def _compute_transfer_end(self, stretch: list[str], now_s: float) -> float:
+        """Return when the links from all sites with workers can have carried the second copies together."""
+        bit_count = 8.0 * sum(map(self._stages.count_replicated_bytes, stretch))
+        changes = itertools.chain.from_iterable((each.start_s, each.end_s) for each in self._link_limits)
+        for change_s in sorted(time_s for time_s in {math.inf, *changes} if time_s > now_s):
+            if not (bits_per_s := 1e6 * self._sum_link_mbit_s(now_s)):
+                break
+            if bit_count <= bits_per_s * (change_s - now_s):
+                return now_s + bit_count / bits_per_s
+            now_s, bit_count = change_s, bit_count - bits_per_s * (change_s - now_s)
+        return now_s
+
+    def _sum_link_mbit_s(self, now_s: float) -> float:
+        limits = [item for item in self._link_limits if item.start_s <= now_s < item.end_s]
+        return sum(
+            min(
+                [
+                    self._scenario.testbed.link_mbit_s,
+                    *(item.mbit_s for item in limits if item.sites == {*pair}),
+                ]
+            )
+            for pair in itertools.permutations(self._slot_counts, 2)
+            if self._slot_counts[pair[0]]
+        )
 
     def _run_stage(self, name: str) -> None:
         job_s, end_count = (
@@ -214,6 +241,9 @@ class _Timeline:
         if fault.action == Action.ADD_SITE:
             self._join_times_s[site] = min(self._join_times_s[site], start_s)
         end_s = math.inf if fault.duration_s is None else start_s + fault.duration_s
+        # Only a timed limit counts: a late trigger could miss the transfers that the ideal run has in it.
+        if fault.action == Action.LIMIT_LINK and fault.at_s is not None and fault.peer and fault.mbit_s:
+            self._link_limits.append(_LinkLimit({fault.site, fault.peer}, start_s, end_s, fault.mbit_s))
         self._outages.append(_Outage(site, start_s, end_s, self._count_lost_slots(fault)))
 
     def _count_lost_slots(self, fault: Fault) -> float:
