@@ -50,6 +50,29 @@ async def test_publication_copies_each_block_to_the_site_that_repair_chooses(clu
     assert len({site for _, site in targets[Purpose.CHECKPOINT]}) == 3
 
 
+@pytest.mark.parametrize("store_count", [2, 3])
+def test_concurrent_repairs_are_proportional_to_the_stores(monkeypatch, store_count):
+    @simulate_cluster(**FOUR_SITES | {"store_count": store_count})
+    async def run_test(cluster):
+        await destroy_site_after_acceptance(cluster)
+        running_counts, peak_counts = Counter(), Counter()
+
+        def observe_event(event):
+            if event.method is ENSURE_BLOCK_REPLICAS:
+                site, manifest = cluster.hosts[event.target].site, event.request[0].manifest
+                if site not in holders[manifest.block]:
+                    running_counts[site] += 1 if event.kind == "request" else -1
+                    peak_counts[site] = max(peak_counts[site], running_counts[site])
+
+        holders = {block: record.holders for block, record in cluster.campaign.records.items()}
+        cluster.fabric.observers.append(observe_event)
+        await cluster.wait_for_repairs()
+        assert max(peak_counts.values()) == store_count
+
+    monkeypatch.setattr("skyledger.registry.leader.receiving.REPAIRS_PER_STORE", 1)
+    run_test()
+
+
 @simulate_cluster(pipeline={"job_seconds": 3.0})
 async def test_waiting_publication_reports_what_it_waits_for(cluster):
     await cluster.submit_campaign()

@@ -24,7 +24,8 @@ from skyledger.store.placement import SMALL_FILE_BYTES
 from skyledger.system.clock import get_time
 from skyledger.system.events import EventSource
 
-MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 32}
+MAX_FETCHES = {Purpose.INPUT: 512, Purpose.REPAIR: 512}
+REPAIRS_PER_STORE = 16  # A block's transfer mostly waits for several round trips.
 SLOW_TRANSFER_S = 2.0
 SCAN_INTERVAL_S = 0.05
 MAX_SLOW_TRANSFERS = 3
@@ -171,7 +172,12 @@ class Receiver:
 
     async def _fetch_missing_blocks(self) -> float | None:
         self._scan_ledger()
+        store_count = len(self._context.cluster.sites[self._context.site].stores)
         for purpose, limit in MAX_FETCHES.items():
+            if purpose == Purpose.REPAIR:
+                limit = min(limit, REPAIRS_PER_STORE * store_count)
+                if limit - len(self._transfers[purpose]) < limit // 8:
+                    continue  # Each pass skips over the running transfers, so it should start many.
             for (name, _), offer in self._missing[purpose].items():
                 if len(self._transfers[purpose]) >= limit:
                     break
