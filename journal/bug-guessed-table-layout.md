@@ -22,4 +22,8 @@ It also kept every line of bare delimiters as a row of nulls, which added rows t
 A row of nulls in a tab-separated table was skipped as an empty line, because the test stripped tabs.
 
 One column whose values all have `|`, `;` or a space is refused, although the earlier reader took it. Those bytes are also a title above a table of text, which must not become one column.
-The refusal stays, and now names both readings and the remedies. `flags`, `SAT|CR`, `1|2` still reads as a title and two columns.
+The refusal stays, and now names both readings and the remedies.
+
+`flags`, `SAT|CR`, `1|2` was still read as a title and two columns, because a name above a number seemed to prove a header. It does not: a writer of one column produces the same bytes.
+A title now also needs what no such writer produces: trailing delimiters, or an empty line, ruler or comment below it. The cost is that `Title`, `visit,zp`, `101,25.5` is refused, with both readings and the remedies.
+Exempting commas was rejected, since a writer of tab-separated text does not quote them.

@@ -20,7 +20,7 @@ omits detectors. Their reaches in 48 directions are compared instead.
 **Wrong guesses.** The first version took the WCS's angle at `CRVAL`. A reference point 0.5 degrees east of a detector at a declination of
 62 degrees already left its corners 11 arcseconds out, because meridians converge. The angle now comes from the projected corners.
 
-**Limit.** A footprint in the file's header is not read. For other names, see [bug-guessed-plan-columns.md](bug-guessed-plan-columns.md).
+**Limit.** For a footprint in the file's header, see [bug-footprint-in-header.md](bug-footprint-in-header.md). For other names, see [bug-guessed-plan-columns.md](bug-guessed-plan-columns.md).
 
 **Corrections.** Without a rotation, single images are also refused if a kept column's values hold a WCS or a polygon, or a name such as `header` suggests one.
 So are limits within three diagonals of a pole. In a grid of four shapes, ten declinations and seven angles, limits hid a rotation only within about one diagonal.

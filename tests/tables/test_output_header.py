@@ -74,6 +74,8 @@ def test_table_without_positions_keeps_every_row(read_text, text, expected):
         ("Title\nvisit zp\n101 25.5\n", "line 2"),
         ("bands\ng,r\nr,i\n", "line 2 has 2 fields"),
         ("flags\nSAT|CR\nEDGE|BAD\n", "line 1 could be a title or the name of one column"),
+        ("flags\nSAT|CR\n1|2\n", "line 1 could be a title or the name of one column"),
+        ('flags\n""\nSAT;CR\n1;2\n', "line 1 could be a title or the name of one column"),
         ("Title\na\tb\nx\ty\n", "line 2 has 2 fields"),
         ("visit\tzp\n101\t25.5\n102", "line 3 has 1 fields"),
         ("name,value\nunit,deg\nrms,0.1\n", "line 2 could be a row, units"),

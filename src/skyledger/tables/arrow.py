@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from skyledger.tables.columns import Column, Request, Table, check_query_status
+from skyledger.tables.columns import Column, Request, Table, check_query_status, list_keywords
 from skyledger.tables.frames import check_coordinate_systems, check_frame_keywords
 from skyledger.tables.range_indexes import list_range_indexes
 
@@ -44,7 +44,25 @@ def read_parquet(path: Path, request: Request) -> Table:
     if not request.is_output:
         names = [name for name in names if not UNNAMED_INDEX.fullmatch(name)]
         columns = [column for column in columns if not UNNAMED_INDEX.fullmatch(column.name)]
-    return Table(path, names, [column for column in columns if request.select_names([column.name])])
+    columns = [column for column in columns if request.select_names([column.name])]
+    return Table(path, names, columns, keywords=[] if request.is_output else _read_keywords(metadata))
+
+
+def _read_keywords(metadata: _Metadata) -> list[Column]:
+    """Call after `extract_columns`, which reports malformed metadata."""
+    headers = [{key.decode(errors="replace"): metadata[key].decode(errors="replace") for key in metadata}]
+    if _ASTROPY_KEY in metadata:
+        import yaml
+
+        header = yaml.load(metadata[_ASTROPY_KEY], yaml.BaseLoader)
+        headers.append(_merge_ordered_map(header.get("meta", [])))
+    keywords = list_keywords(*headers)
+    if _VOPARQUET_KEY in metadata:
+        from xml.etree import ElementTree
+
+        for item in ElementTree.fromstring(metadata[_VOPARQUET_KEY]).iterfind(".//{*}TABLE/{*}PARAM"):
+            keywords.append(Column(item.get("name", ""), [item.get("value")], item.get("unit", "")))
+    return keywords
 
 
 def _sample_text_columns(file: pq.ParquetFile, row_count: int) -> list[Column]:

@@ -12,7 +12,7 @@ import numpy as np
 from astropy.io import fits, votable
 from astropy.time import Time, TimeDelta
 
-from skyledger.tables.columns import Column, Request, TableChoiceError, check_query_status
+from skyledger.tables.columns import Column, Request, TableChoiceError, check_query_status, list_keywords
 from skyledger.tables.fits_checks import check_fits_columns
 from skyledger.tables.frames import check_coordinate_systems, check_frame_keywords
 from skyledger.tables.strict_warnings import raise_warnings
@@ -35,24 +35,27 @@ _LDAC_TABLE = "LDAC_OBJECTS"
 _ASTROPY_NULL = 999_999  # astropy's default fill value, which it truncates to a column's width.
 
 
-def read_columns(path: Path, file_format: str, request: Request) -> list[Column]:
-    """Return all columns of the requested table. Raises `ValueError`."""
+def read_columns(path: Path, file_format: str, request: Request) -> tuple[list[Column], list[Column]]:
+    """Return all columns of the requested table, and its header's keywords. Raises `ValueError`."""
     with _translate_errors(file_format):
+        keywords = list[Column]()
         if file_format == "fits":
-            table = _read_fits(path, request)
+            table, keywords = _read_fits(path, request)
         elif file_format == "votable":
-            table = _read_votable(path, request)
+            table, keywords = _read_votable(path, request)
         else:
             lines = path.read_text(encoding="utf-8-sig").split("\n")
             if file_format == "sextractor" and all(line.strip()[:1] in "#" for line in lines):
-                return []  # No source was detected. astropy cannot read such a file.
+                return [], []  # No source was detected. astropy cannot read such a file.
             check_lines(lines, file_format)
             table = astropy.table.Table.read(lines, format=f"ascii.{file_format}", guess=False)
             if file_format != "ecsv":
                 check_inferred_floats(lines, table)
             if file_format == "ipac":
-                _check_ipac_keywords(table)
-        return _convert_table(table)
+                keywords = _read_ipac_keywords(table)
+            elif not request.is_output:
+                keywords = list_keywords(table.meta)
+        return _convert_table(table), keywords
 
 
 def read_serialized_columns(parquet_file: BinaryIO) -> list[Column]:
@@ -77,14 +80,15 @@ def _label_tables(names: Sequence[str | None]) -> list[str]:
     return [name if name and names.count(name) == 1 else str(number) for number, name in enumerate(names, 1)]
 
 
-def _check_ipac_keywords(table: Any) -> None:
+def _read_ipac_keywords(table: Any) -> list[Column]:
     keywords = {name: keyword["value"] for name, keyword in table.meta.get("keywords", {}).items()}
     if (row_count := int(keywords.get("RowsRetrieved", 0))) > len(table):
         raise ValueError(f"the table is truncated to {len(table)} rows; RowsRetrieved is {row_count}")
     check_frame_keywords(keywords)
+    return list_keywords(keywords)
 
 
-def _read_fits(path: Path, request: Request) -> Any:
+def _read_fits(path: Path, request: Request) -> tuple[Any, list[Column]]:
     with path.open("rb") as file, fits.open(file, memmap=False, lazy_load_hdus=False, checksum=True) as hdus:
         labels = _label_tables([hdu.name for hdu in hdus[1:]])
         tables = {
@@ -100,7 +104,9 @@ def _read_fits(path: Path, request: Request) -> Any:
             raise ValueError(f"the {_LDAC_TABLE} tables differ in their columns, types or units")
         for hdu in selected:
             check_frame_keywords(hdu.header, hdus[0].header)
-        return astropy.table.vstack(list(map(_read_hdu, selected)), metadata_conflicts="silent")
+        table = astropy.table.vstack(list(map(_read_hdu, selected)), metadata_conflicts="silent")
+        # Unlike the table's header, `meta` omits the NAXISn of the table itself.
+        return table, [] if request.is_output else list_keywords(table.meta, hdus[0].header)
 
 
 def _read_hdu(hdu: Any) -> Any:
@@ -174,7 +180,7 @@ def _extract_null_mask(hdu: Any, column: Any, number: int) -> Any:
     return (values if is_scaled else stored.reshape(values.shape)) == null
 
 
-def _read_votable(path: Path, request: Request) -> Any:
+def _read_votable(path: Path, request: Request) -> tuple[Any, list[Column]]:
     if _count_matches(rb"STREAM\s[^>]*href", path):  # astropy would download it.
         raise ValueError("a STREAM with an href is not supported; save the table with inline data")
     # Before version 1.3, astropy reads an empty integer cell as 0 instead of null.
@@ -196,7 +202,13 @@ def _read_votable(path: Path, request: Request) -> Any:
     check_coordinate_systems(systems, set().union(*references.values()), set().union(*positions))
     table = element.to_table(use_names_over_ids=True)  # An ID is often "col1".
     _check_float_overflow(table, path)
-    return table
+    if request.is_output:
+        return table, []
+    # A table's PARAM is a column with one value. Those of a resource may describe a query or a service.
+    return table, [
+        Column(str(item.name), [np.ma.asarray(item.value).tolist()], str(item.unit or ""))
+        for item in element.params
+    ]
 
 
 def _check_float_overflow(table: Any, path: Path) -> None:

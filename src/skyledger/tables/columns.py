@@ -154,6 +154,7 @@ class Table:
     columns: Sequence[Column]  # Only the requested columns.
     line_numbers: Sequence[int] = ()  # The line of each row, for delimited text.
     delimiter: str = ""  # Empty if the format has typed columns.
+    keywords: Sequence[Column] = ()  # Of the file's header, each with one value. See `list_keywords`.
 
     @property
     def row_count(self) -> int:
@@ -213,6 +214,14 @@ class Table:
                 raise InputError(f"{self.path}: {self.describe_row(row)}: {column.name} has no value")
             parsed.append(result)
         return parsed
+
+
+def list_keywords(*headers: Mapping[Any, Any]) -> list[Column]:
+    """Return each entry of `headers` as a column with one row. The first header with a key applies."""
+    values = {str(key): header[key] for header in reversed(headers) for key in header}
+    return [
+        Column(key, [value]) for key, value in values.items() if isinstance(value, str | int | float | list)
+    ]
 
 
 def _convert_times(times: Any, timezone: Literal["naive", "UTC"] = "naive") -> list[Any]:

@@ -8,7 +8,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from skyledger.tables.columns import Column, Request, Table, check_query_status, clean_value
+from skyledger.tables.columns import Column, Request, Table, check_query_status, clean_value, list_keywords
 from skyledger.tables.decimal_marks import check_decimal_marks
 from skyledger.tables.header import Header, find_header, is_numeric, is_other_header, is_unit_row, split_line
 from skyledger.tables.output_header import find_output_header
@@ -18,6 +18,7 @@ MIN_VECTORIZED_BYTES = 1 << 20
 
 _MAX_HEADER_LINE = 1000
 _SPREADSHEET_ERROR = re.compile(r"#N/A|#[A-Z/0]+[!?]")
+_KEYWORD = re.compile(r'[#\s"]*([\w.-]+)\s*[=:](.*)')  # In a comment or a title.
 _NUMBER = re.compile(r"[+-]?[.,]?\d[\d.,:eE+-]*")
 
 
@@ -40,6 +41,11 @@ def read_delimited_text(path: Path, request: Request) -> Table:
             table = _RowReader(header, row_request).read_table(
                 path, itertools.islice(file, header.line_number, None)
             )
+        if not request.is_output:
+            file.seek(0)
+            matches = filter(None, map(_KEYWORD.match, itertools.islice(file, header.line_number - 1)))
+            values = {match[1]: match[2].strip("'\",;\t\r ") for match in matches}
+            table = replace(table, keywords=list_keywords(values))
     if header.delimiter == "," or b"," not in (contents := path.read_bytes()):
         return table
     if b"." in contents and not check_decimal_marks(table.columns, request):

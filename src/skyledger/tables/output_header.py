@@ -101,7 +101,7 @@ def _list_layouts(lines: Sequence[str]) -> dict[str, list[_Record]]:
 
     If no delimiter fits all rows, the result has the likeliest, and the reader names the line at fault.
     """
-    layouts = {item: _skip_titles(_split_records(lines, item), item) for item in DELIMITERS}
+    layouts = {item: _skip_titles(lines, item) for item in DELIMITERS}
     widths = {item: [len(record.fields) for record in records] for item, records in layouts.items()}
     splitting = [item for item in DELIMITERS if widths[item] and widths[item][0] > 1]
     if fitting := [item for item in splitting if _has_equal_widths(layouts[item])]:
@@ -146,13 +146,21 @@ def _split_records(lines: Sequence[str], delimiter: str) -> list[_Record]:
     return records
 
 
-def _skip_titles(records: list[_Record], delimiter: str) -> list[_Record]:
-    """A title has one field. Only a name above a column of numbers proves that a later line is the header."""
+def _skip_titles(lines: Sequence[str], delimiter: str) -> list[_Record]:
+    """A title has one field. Only a name above a column of numbers proves that a later line is the header.
+
+    Without padding or a separating line, the bytes are also those of one column whose values have `delimiter`.
+    """
+    records = _split_records(lines, delimiter)
     start = next((index for index, record in enumerate(records) if any(record.fields[1:])), 0)
     if delimiter == " " or not start:
         return records
     names, *rows = (record.fields for record in records[start:])
-    return records[start:] if _list_indexes_above_numbers(names, rows) else records
+    title_lines = lines[records[0].line_number - 1 : records[start].line_number - 1]
+    is_separated = any(len(record.fields) > 1 for record in records[:start]) or any(
+        not line.strip().strip("-") or line.lstrip().startswith("#") for line in title_lines
+    )
+    return records[start:] if is_separated and _list_indexes_above_numbers(names, rows) else records
 
 
 def _has_equal_widths(records: Sequence[_Record]) -> bool:

@@ -171,8 +171,8 @@ def _read_plain_file(path: Path, request: Request) -> Table:
         return read_parquet(path, request)
     from skyledger.tables.astropy_formats import read_columns
 
-    columns = read_columns(path, file_format, request)
+    columns, keywords = read_columns(path, file_format, request)
     selected = [column for column in columns if request.select_names([column.name])]
     if request.sample_row_count:
         selected = [replace(column, data=column.data[: request.sample_row_count]) for column in selected]
-    return Table(path, [column.name for column in columns], selected)
+    return Table(path, [column.name for column in columns], selected, keywords=keywords)

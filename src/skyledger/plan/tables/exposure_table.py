@@ -22,7 +22,7 @@ from skyledger.plan.tables.alignment import check_alignment, fit_pointings
 from skyledger.plan.tables.camera_table import load_camera
 from skyledger.plan.tables.detector_size import check_field_size, find_size_columns, infer_detector_size
 from skyledger.plan.tables.detectors import parse_detectors
-from skyledger.plan.tables.geometry_columns import read_statements
+from skyledger.plan.tables.geometry_columns import read_header_statements, read_statements
 from skyledger.plan.tables.grouping import (
     combine_ids,
     find_detector_rows,
@@ -101,11 +101,10 @@ def read_exposure_table(
     # Like [exposures.synthetic], bare pointings with [pipeline.synthetic] describe no real image.
     is_synthetic = has_synthetic_pipeline and not camera and has_bare_pointings(table, columns)
     statements = read_statements(table, config)
+    has_outlines = any(
+        isinstance(item, Outline) or (isinstance(item, LinearWcs) and item.has_size) for item in statements
+    )
     if not (camera or size_columns):
-        has_outlines = any(
-            isinstance(item, Outline) or (isinstance(item, LinearWcs) and item.has_size)
-            for item in statements
-        )
         camera = (
             build_lsstcam() if is_synthetic else identify_camera(table, columns, has_outlines=has_outlines)
         )
@@ -163,6 +162,8 @@ def read_exposure_table(
     kept_columns = selection.read_kept_columns(table, config)
     if not mosaic:
         _check_default_rotation(table, config, statements, layout, [*kept_columns, *samples])
+    if not has_outlines:  # The header may describe all images together, so it never determines the camera.
+        statements += read_header_statements(table, config)
     margin_arcsec = coverage.find_required_margin(table, statements, layout, input_margin_arcsec)
     camera = replace(camera, margin=math.radians(margin_arcsec / 3600))
 

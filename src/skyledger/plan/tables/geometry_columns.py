@@ -71,15 +71,41 @@ GEOMETRY_NAME = re.compile("|".join(f"(?:{pattern})" for pattern in _PATTERNS))
 
 SCANNED_ROW_COUNT = 1000  # These first rows show whether a column has shapes.
 
+_NUMBER_START = re.compile(r"[\s(\[]*[-+]?\.?\d")
 _MAX_PIXEL_DEG = 0.1  # A larger step is that of a matrix without a scale.
 
 
 def read_statements(table: Table, config: ExposuresConfig) -> list[Statement]:
+    names = [*table.names, *(keyword.name for keyword in table.keywords)]
     for name in config.unchecked_columns:
-        if normalize_name(name) not in map(normalize_name, table.names):
+        if normalize_name(name) not in map(normalize_name, names):
             raise InputError(
                 f"{table.path}: exposures.unchecked_columns has {name!r}, which is not in {list(table.names)}"
             )
+    return _read_checked_statements(table, config)
+
+
+def read_header_statements(table: Table, config: ExposuresConfig) -> list[Statement]:
+    """Return what the file's header states for every row. A column supersedes a keyword of its name.
+
+    Only a keyword's name counts, since others have a query's shape. A size must start with a number.
+    """
+    column_names = set(map(normalize_name, table.names))
+    keywords = [
+        keyword
+        for keyword in table.keywords
+        if GEOMETRY_NAME.fullmatch(name := normalize_name(keyword.name))
+        and name not in column_names
+        and (_has_regions(keyword) or _NUMBER_START.match(str(keyword.values[0])))
+    ]
+    header = replace(table, columns=keywords, line_numbers=())
+    if not _read_checked_statements(header, config):
+        return []
+    columns = [replace(keyword, data=[*keyword.values] * table.row_count) for keyword in keywords]
+    return _read_checked_statements(replace(table, columns=columns), config)
+
+
+def _read_checked_statements(table: Table, config: ExposuresConfig) -> list[Statement]:
     unchecked = set(map(normalize_name, config.unchecked_columns))
     columns = [
         column
