@@ -8,7 +8,6 @@
 
 **Fix.** Such a fact is named by its directory and the module's name. It has no measured cost.
 
-**Still open.** With that root, seed 375 replaces `d` by a link, and `stat -c %F d` is reused although its output changes. A directory above a root
-has never been a fact. The random trials run without a root again, so they cover `d` as they did before, and only the witnesses have one.
+With that root, seed 375 also found [a stale reuse](bug-directory-above-root.md).
 
 **Test.** `test_module_that_is_the_target_of_a_roots_link_is_reused`.

@@ -35,11 +35,4 @@ They may be cases of the open bugs L4 and Q4. No cause was proved.
 
 ## Tests that became weaker
 
-A reviewer (a model) of the changed tests found two:
-
-- `list_conflicts` in `tests/software/attempts.py` omits `env.*`, which now refuses a release, so it can hide false refusals.
-- `test_job_may_write_only_a_database_that_it_has_created_or_that_is_unchecked` no longer asserts that the creator's result is not reused.
-
-The random trials of `test_no_stale_reuse_in_many_trials` have no `{home}` root. With one, seed 375 finds the README's bug of a directory that becomes a link; add the root again with that fix.
-
 `tests/golden/test_upgrade.py` publishes version 5 with `--allow-mixed-software`, because its records describe another machine.

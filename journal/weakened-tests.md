@@ -47,3 +47,11 @@ Three edits had weakened four files, and 8dab6fb undid them:
 
 Other testers (models) noted two more. The mutation `no_r13` also disables R12.9, which now stops the same fault, so it no longer shows that R13 alone is needed.
 The test that replaced `h14_killed_supervisor_leaves_processes` waits for the supervisor's scan; the remaining second has an expected failure.
+
+## Three later repairs
+
+| Test | Repair |
+| --- | --- |
+| `list_conflicts` omitted every `env.*`, although those refuse a release | It omits only warnings. That changed 27 results, all of tests that vary a variable on purpose, so it had hidden no false refusal. `test_aliases.py` omits its one variable, and the other two tests expect theirs |
+| `test_job_may_write_only_a_database_that_it_has_created_or_that_is_unchecked` | It asserts that neither result is reused once the second job has added a row. Before that, the creator's result can be reused, because a file that a job creates counts in its final state |
+| The random trials had no root | They have `{home}` again |

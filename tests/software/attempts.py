@@ -106,11 +106,11 @@ def supports_attributes(path):
 
 
 def list_conflicts(*records):
-    """Omit the variables themselves, which `test_variables` covers."""
+    """Return the names that refuse a release."""
     detector = ConflictDetector()
     for record in records:
         detector.add_record(record, None)
-    return [item.name for item in detector.conflicts if not item.name.startswith("env.")]
+    return [item.name for item in detector.conflicts if not item.is_warning]
 
 
 class Site:

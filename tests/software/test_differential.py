@@ -62,7 +62,7 @@ class Tree:
     def __init__(self, directory):
         self.root, self.scratch_directory = directory / "root", directory / "scratch"
         self.variables = {"PATH": "/usr/bin:/bin", "A": "1"}
-        self.roots = {}  # The type of a directory above a root is no fact, and the trials change `d`.
+        self.roots = {"{home}": f"{self.root}/d/e"}
         remove_tree(self.root)
         (self.root / "d/e").mkdir(parents=True)
         (self.root / "l").symlink_to("d")
@@ -226,7 +226,6 @@ def test_trial_fails_if_one_kind_of_fact_is_left_out(tmp_path, aspect):
         pytest.skip("the temporary directory has no extended attributes")
     preparation, script, change = WITNESSES[aspect]
     tree = Tree(tmp_path)
-    tree.roots["{home}"] = f"{tree.root}/d/e"
 
     def run_shell(command):
         site_directory = "lib/python{}.{}/site-packages".format(*sys.version_info)

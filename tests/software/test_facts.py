@@ -129,13 +129,9 @@ def test_variables_decide_reuse_and_stay_secret(site):
     assert "preliminary" not in str(attempt.record.facts)
     site.variables |= {"BLINDING_SECRET": "definitive", "DB_PASSWORD": "b", "SLURM_JOB_ID": "7", "NEW": ""}
     del site.variables["REMOVED"]
-    assert site.list_stale_names(attempt) == [
-        "env.BLINDING_SECRET",
-        "env.DB_PASSWORD",
-        "env.NEW",
-        "env.REMOVED",
-    ]
-    assert list_conflicts(attempt.record, site.run_job("echo $BLINDING_SECRET").record) == []
+    expected = ["env.BLINDING_SECRET", "env.DB_PASSWORD", "env.NEW", "env.REMOVED"]
+    assert site.list_stale_names(attempt) == expected
+    assert list_conflicts(attempt.record, site.run_job("echo $BLINDING_SECRET").record) == expected
     site.unchecked = ("env.DB_*", "env.NEW", "env.REMOVED")
     assert site.list_stale_names(attempt) == ["env.BLINDING_SECRET"]
 
@@ -158,8 +154,9 @@ def test_one_name_with_two_contents_conflicts_whatever_its_paths(
         )
         site.variables[variable] = f"{site.root}/{directory}" + ":/usr/bin:/bin" * (variable == "PATH")
         attempts.append(site.run_job(source))
-    assert list_conflicts(attempts[0].record, attempts[1].record) == []
-    assert list_conflicts(attempts[0].record, attempts[2].record) == [role]
+    settings = ["env.LIBRARIES"] * (variable == "LIBRARIES")  # A known search path only warns.
+    assert list_conflicts(attempts[0].record, attempts[1].record) == settings
+    assert list_conflicts(attempts[0].record, attempts[2].record) == [role, *settings]
 
 
 def test_job_may_run_two_programs_of_one_name(site):
@@ -664,6 +661,8 @@ def test_job_may_write_only_a_database_that_it_has_created_or_that_is_unchecked(
         f"sqlite3.connect(ROOT / 'g.db').execute('select * from g').connection.close(); {ending}"
     )
     creator, writer = site.run_job(source), site.run_job(source)
+    for attempt in (creator, writer):  # The database has a row that neither has found.
+        assert any(name.startswith(f"{site.root}/g.db") for name in site.list_stale_names(attempt))
     site.unchecked = (f"{site.root}/g.db",)
     attempts = creator, writer, site.run_job(source)
     assert [(item.exit_code, bool(item.discard_reasons)) for item in attempts] == [
@@ -678,3 +677,18 @@ def test_change_of_a_file_that_the_job_could_write_discards_the_attempt(site, so
     site.write_files({"a": "1"})
     attempt = site.run_job(f"{source}; {PAUSE}", lambda _: site.write_files({"a": "2"}))
     assert attempt.discard_reasons == [f"{site.root}/a"]
+
+
+@pytest.mark.parametrize(
+    ("source", "contents"),
+    [
+        (f"cat $ROOT/gains; : >> $ROOT/gains; {PAUSE}; cat $ROOT/gains", "2"),
+        (f"echo 3 >> $ROOT/gains; cat $ROOT/gains; {PAUSE}", "23\n"),
+        (f"cat $ROOT/gains; {PAUSE}; echo 3 >> $ROOT/gains", "12"),
+    ],
+    ids=["no_write", "own_write", "before_open"],
+)
+def test_change_that_the_jobs_own_append_does_not_explain_discards_the_attempt(site, source, contents):
+    site.write_files({"gains": "1"})
+    attempt = site.run_job(source, lambda _: site.write_files({"gains": contents}))
+    assert attempt.discard_reasons == [f"{site.root}/gains"]

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable
 
 from skyledger.software.context import Context
-from skyledger.software.digests import ANY_LINK_COUNT, FileHasher, HashedFile
+from skyledger.software.digests import ANY_LINK_COUNT, FileHasher, HashedFile, has_only_grown
 from skyledger.software.evaluation import (
     IDENTITY_PREFIX,
     LISTING_SUFFIXES,
@@ -26,6 +26,7 @@ from skyledger.software.records import (
     build_overflow_record,
     is_own_name,
 )
+from skyledger.software.traversals import TraversalFilter
 from skyledger.system.file_versions import read_file_version
 
 MAX_HASHED_BYTES = 64 << 30  # The job waits while its file is hashed.
@@ -39,6 +40,7 @@ class FactCollector:
         self._context = context
         self._selector = selector
         self._hasher = hasher
+        self.traversals = TraversalFilter(selector)
         self._facts: Facts = {}
         self._names: dict[str, str] = {}  # By path.
         self._read_files: dict[str, HashedFile] = {}
@@ -47,6 +49,8 @@ class FactCollector:
             set()
         )  # Existing files that the attempt has opened to write or append.
         self._write_only_paths: set[str] = set()
+        self._overwritable_paths: set[str] = set()  # The attempt has opened them to write without `O_APPEND`.
+        self._outdated_paths: set[str] = set()  # They changed between a read and the first open to write.
         self._resized_paths: set[str] = set()
         self._linked_paths: set[str] = set()
         self._has_hard_link = False
@@ -80,13 +84,27 @@ class FactCollector:
             directory, module_name = os.path.split(path)
             if os.path.basename(self._context.expand_label(name)) != module_name:  # A root links to `path`.
                 name = os.path.join(self._context.label_path(directory), module_name)
+        elif (
+            aspect == "link"
+            and (root := self._context.roots.get(name, path)) != path
+            and os.path.islink(root)
+        ):
+            # `path` is the root's target, which is no link.
+            name = os.path.join(self._context.label_path(os.path.dirname(path)), os.path.basename(path))
         if value is None:
             value = evaluate_fact(aspect, path, self._context, self._hasher)
-        if aspect not in LISTING_SUFFIXES and (
-            name in CREATED_DIRECTORIES
-            or ((value in _DIRECTORY_VALUES or value == name) and self._selector.is_ancestor(path))
-        ):
+        if aspect in LISTING_SUFFIXES:
+            self._set_value(aspect, path, name, value)
+        elif name in CREATED_DIRECTORIES:
             return
+        elif not ((value in _DIRECTORY_VALUES or value == name) and self._selector.is_ancestor(path)):
+            self._set_value(aspect, path, name, value)
+        elif self._selector.is_above_root(path):
+            self.traversals.defer_fact(
+                aspect, path, functools.partial(self._set_value, aspect, path, name, value)
+            )
+
+    def _set_value(self, aspect: str, path: str, name: str, value: str) -> None:
         if self._facts.setdefault((aspect, name), value) != value:
             if aspect in LISTING_SUFFIXES:
                 self._modified_directories.add(path)
@@ -119,10 +137,19 @@ class FactCollector:
 
     def add_identity(self, first_path: str, second_path: str) -> None:
         """Record whether the two paths name one file."""
-        paths = {self.get_name(path): path for path in (first_path, second_path)}
+        if self.traversals.is_deferred(second_path):
+            add_fact = functools.partial(self._compare_paths, first_path, second_path)
+            self.traversals.defer_fact(IDENTITY_PREFIX + first_path, second_path, add_fact)
+        else:
+            self._compare_paths(first_path, second_path)
+
+    def _compare_paths(self, *compared_paths: str) -> None:
+        paths = {self.get_name(path): path for path in compared_paths}
         if len(paths) == 2 and all(self.get_value("type", path) for path in paths.values()):
-            first_name, second_name = sorted(paths)
-            self.add_fact(IDENTITY_PREFIX + first_name, paths[second_name])
+            first_name, name = sorted(paths)
+            aspect, path = IDENTITY_PREFIX + first_name, paths[name]
+            if not self._is_full() or is_own_name(name):
+                self._set_value(aspect, path, name, evaluate_fact(aspect, path, self._context, self._hasher))
 
     def add_opaque_fact(self, name: str, cause: str) -> None:
         if not self._is_full():
@@ -171,11 +198,18 @@ class FactCollector:
     def note_modified_directory(self, path: str) -> None:
         self._modified_directories.add(path)
 
-    def note_writable_path(self, path: str, *, is_write_only: bool) -> None:
-        if self.get_name(path):
-            self._writable_paths.add(path)
-            if is_write_only:
-                self._write_only_paths.add(path)
+    def note_writable_path(self, path: str, flags: int) -> None:
+        """`flags` are those of `open`."""
+        if not self.get_name(path):
+            return
+        file = self._read_files.get(path)
+        if file and path not in self._writable_paths and read_file_version(path) != file.version:
+            self._outdated_paths.add(path)
+        self._writable_paths.add(path)
+        if flags & os.O_ACCMODE == os.O_WRONLY:
+            self._write_only_paths.add(path)
+        if not flags & os.O_APPEND:
+            self._overwritable_paths.add(path)
 
     def note_linked_path(self, path: str) -> None:
         self._has_hard_link = True
@@ -206,6 +240,7 @@ class FactCollector:
         self._read_files.pop(path, None)
 
     def build_observation(self, ends_job: bool, open_paths: frozenset[str] | None) -> Observation:
+        self.traversals.end_traversals()
         written_paths = self._selector.take_written_paths(ends_job)
         self._writable_paths.update(filter(self._selector.is_written_by_import, self._names))
         for path in () if ends_job else self._write_only_paths:
@@ -270,9 +305,18 @@ class FactCollector:
                 if read_file_version(path) != file.version and not is_own_name(name := self.get_name(path)):
                     self.add_opaque_fact(name, "the job read and wrote it")
                     self.forget_version(path)
-                    self._changed_names.discard(name)
+                    is_own_change = self._may_be_own_change(path, file)
+                    (self._changed_names.discard if is_own_change else self._changed_names.add)(name)
             elif size is not None:
                 self.add_opaque_path(path, "the job queried its size and wrote it")
+
+    def _may_be_own_change(self, path: str, file: HashedFile) -> bool:
+        """The tracer sees no write, but none precedes its `open`, and `O_APPEND` keeps the earlier bytes."""
+        if self._selector.is_written_by_import(path):
+            return True
+        return path not in self._outdated_paths and (
+            path in self._overwritable_paths or has_only_grown(path, file)
+        )
 
     def _settle_written_paths(self, paths: list[str]) -> None:
         """A path that the attempt missed and then created counts in its final state."""

@@ -104,16 +104,33 @@ class FileHasher:
     def _read_file(self, descriptor: int, status: os.stat_result, offset: int) -> HashedFile:
         if not stat.S_ISREG(status.st_mode):
             raise OSError(errno.EINVAL, "not a regular file")
-        version, digest = get_file_version(status), hashlib.sha256()
+        version = get_file_version(status)
         is_settled = time.time_ns() - status.st_ctime_ns > TIMESTAMP_RESOLUTION_NS and track_mapped_writes(
             descriptor
         )
-        # The bound ends the loop on a file that keeps growing.
-        for position in range(offset, status.st_size, _READ_BYTES):
-            digest.update(_read_exactly(descriptor, min(_READ_BYTES, status.st_size - position), position))
+        digest = _hash_range(descriptor, offset, status.st_size)  # The file may keep growing.
         if is_settled := is_settled and get_file_version(os.fstat(descriptor)) == version:
-            self.table.write_value(_build_key(status, offset), digest.digest())
-        return HashedFile(digest.hexdigest(), status.st_dev, version, is_settled, status.st_nlink)
+            self.table.write_value(_build_key(status, offset), digest)
+        return HashedFile(digest.hex(), status.st_dev, version, is_settled, status.st_nlink)
+
+
+def has_only_grown(path: str, file: HashedFile) -> bool:
+    """Blocks. Whether the file at `path` still starts with the contents that `file` describes."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK | os.O_NOCTTY)
+        try:
+            return _hash_range(descriptor, 0, file.version[0]).hex() == file.digest
+        finally:
+            os.close(descriptor)
+    except OSError:
+        return False
+
+
+def _hash_range(descriptor: int, start: int, end: int) -> bytes:
+    digest = hashlib.sha256()
+    for position in range(start, end, _READ_BYTES):
+        digest.update(_read_exactly(descriptor, min(_READ_BYTES, end - position), position))
+    return digest.digest()
 
 
 def _build_key(status: os.stat_result, offset: int) -> object:

@@ -14,7 +14,7 @@ from skyledger.software.exclusions import (
 )
 from skyledger.software.kernel import normalize_path
 from skyledger.software.recent import RecentSet
-from skyledger.software.records import MAX_FACT_COUNT, is_own_name
+from skyledger.software.records import MAX_FACT_COUNT, PACKAGE_LABEL, is_own_name
 from skyledger.software.system_calls import MAX_LINK_COUNT
 
 _PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
@@ -36,9 +36,14 @@ class PathSelector:
         self._temporary_directories = _add_real_paths(
             ["/tmp", "/var/tmp", "/dev/shm", context.variables.get("TMPDIR") or "/tmp"]
         )
-        self._fixed_ancestors = _list_ancestors(
-            [*directories, *_add_real_paths([_PACKAGE_DIRECTORY, *context.roots.values()])]
+        self._roots = _add_real_paths(context.roots.values())
+        self._root_ancestors = _list_ancestors(self._roots)
+        self._fixed_ancestors = self._root_ancestors | _list_ancestors(
+            [*directories, *_add_real_paths([_PACKAGE_DIRECTORY])]
         )
+        # The importer probes a package's parent, which moves with the package.
+        packages = (root for label, root in context.roots.items() if label.startswith(PACKAGE_LABEL))
+        self._root_ancestors -= {"/", *map(os.path.dirname, _add_real_paths([_PACKAGE_DIRECTORY, *packages]))}
         self._written_paths = RecentSet[str](MAX_FACT_COUNT)
         self._job_paths = RecentSet[str](MAX_FACT_COUNT)  # Written since the previous observation.
         self._input_paths = RecentSet[str](MAX_FACT_COUNT)
@@ -94,6 +99,16 @@ class PathSelector:
     def is_ancestor(self, path: str) -> bool:
         """Whether `path` is a directory above a root or an input, whose name may differ for each job."""
         return path in self._fixed_ancestors or path in self._input_ancestors
+
+    def is_above_root(self, path: str) -> bool:
+        """Whether `path` is an ancestor that all of a site's jobs and pilots can name."""
+        return path in self._root_ancestors and not self._context.is_pilot_path(path)
+
+    def ends_traversal(self, path: str) -> bool:
+        """Whether the location of `path` is no fact."""
+        if path in self._roots or not (self.is_shared(path) and self.select_name(path)):
+            return True
+        return self.is_ancestor(path) and not self.is_above_root(path)
 
     def resolve_path(self, path: str) -> str:
         """Return `path` without the attempt's own symbolic links, or "" if it is private or the kernel's."""

@@ -205,6 +205,7 @@ class Recorder:
     def record_call(self, tracee: Tracee, call: PathCall, result: int) -> None:
         operation, path = call.kind.operation, call.path
         last_status = self._last_statuses.pop(tracee.pid, None)
+        self._collector.traversals.note_call(tracee.pid, path)
         if self._bytecode.is_in_cache(path):
             is_read = operation == "open" and call.flags & os.O_ACCMODE == os.O_RDONLY
             if is_read and (path := self._selector.resolve_path(path)):
@@ -328,7 +329,7 @@ class Recorder:
             # `O_RDWR` alone shows no write: SQLite, Fortran and `numpy.memmap` read with it by default.
             if flags & os.O_ACCMODE == os.O_WRONLY or flags & os.O_APPEND:
                 for item in (path, real_path):
-                    collector.note_writable_path(item, is_write_only=flags & os.O_ACCMODE == os.O_WRONLY)
+                    collector.note_writable_path(item, flags)
             if flags & os.O_ACCMODE != os.O_WRONLY:
                 self._add_contents(path, real_path, descriptor_path)
                 self._reader_pids.add(tracee.pid)

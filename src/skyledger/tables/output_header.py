@@ -149,7 +149,7 @@ def _split_records(lines: Sequence[str], delimiter: str) -> list[_Record]:
 def _skip_titles(lines: Sequence[str], delimiter: str) -> list[_Record]:
     """A title has one field. Only a name above a column of numbers proves that a later line is the header.
 
-    Without padding or a separating line, the bytes are also those of one column whose values have `delimiter`.
+    Without padding or a separating line, the bytes could be one column whose values have `delimiter`.
     """
     records = _split_records(lines, delimiter)
     start = next((index for index, record in enumerate(records) if any(record.fields[1:])), 0)
