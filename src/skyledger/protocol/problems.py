@@ -36,6 +36,7 @@ class ProblemKind(enum.StrEnum):
     NO_WORKERS = enum.auto()
     OVERLOAD = enum.auto()
     PAUSED_SITE = enum.auto()
+    REJECTED_REQUEST = enum.auto()
     REPAIR = enum.auto()
     REUSE = enum.auto()
     REVOCATIONS = enum.auto()

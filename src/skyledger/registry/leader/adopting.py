@@ -37,7 +37,7 @@ class Adopter:
         self.match_due: EventSource[list[int]] = EventSource()
         self._max_count = ADOPTIONS_PER_STORE * len(context.cluster.sites[context.site].stores)
         self._running: set[tuple[str, int, int]] = set()  # Campaign, block and epoch.
-        # By the same key: when the first adoption failed, and when the latest did.
+        # By the same key: when the first adoption failed, and when the next may start.
         self._failure_times: dict[tuple[str, int, int], tuple[float, float]] = {}
         self._finished: EventSource[()] = EventSource()
 
@@ -73,9 +73,7 @@ class Adopter:
             if key in self._running or not _is_needed(campaign, block, block in adoptable):
                 continue
             is_early = is_supplied and block in adoptable and not campaign.list_reader_sites(block)
-            if is_early or (
-                key in self._failure_times and now < self._failure_times[key][1] + RETRY_INTERVAL_S
-            ):
+            if is_early or (key in self._failure_times and now < self._failure_times[key][1]):
                 is_deferred = True
             else:
                 self._running.add(key)
@@ -83,7 +81,10 @@ class Adopter:
         return REVIEW_INTERVAL_S if is_deferred or queue.is_rebuilding else None
 
     async def _adopt_block(self, campaign: SiteCampaign, block: int, epoch: int) -> None:
-        key = campaign.name, block, epoch
+        def is_needed() -> bool:
+            return campaign.is_assigned(block) and campaign.awaits_adoption(block)
+
+        key, operation = (campaign.name, block, epoch), f"the adoption of block {block}"
         failed_s = get_time() - self._failure_times[key][0] if key in self._failure_times else 0.0
         skips_unreachable = failed_s >= min(MAX_UNREACHABLE_S, campaign.policy.fence_after_s)
         try:
@@ -96,9 +97,12 @@ class Adopter:
                 await self.copy_results(campaign, block, epoch, skips_unreachable)
                 await self._context.commit_entry(BlockMatched(*key))
             self._failure_times.pop(key, None)
+            self._context.rejections.record_success(operation)
         except RpcError as error:
             log_failed_step(error)
-            self._failure_times[key] = self._failure_times.get(key, (get_time(),))[0], get_time()
+            delay_s = self._context.rejections.record_failure(operation, error, is_needed)
+            retry_at = get_time() + max(delay_s, RETRY_INTERVAL_S)
+            self._failure_times[key] = self._failure_times.get(key, (get_time(),))[0], retry_at
         finally:
             self._running.remove(key)
             self._finished.emit()

@@ -19,6 +19,7 @@ from skyledger.raft.group import RaftGroup
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.entries import ENTRY_CODEC, Entry
 from skyledger.registry.leader.errors import ErrorReporter
+from skyledger.registry.leader.rejections import RejectionTracker
 from skyledger.registry.leader.rejoin_gate import RejoinGate
 from skyledger.registry.machine import RegistryMachine
 from skyledger.store.client import StoreClient
@@ -58,7 +59,8 @@ class LeaderContext:
         self.commit_interval_s = 0.0  # See `Pace`.
         self._term_timeouts: dict[asyncio.Timeout, None] = {}
         self.errors = ErrorReporter(self.node)
-        self.problem_sources.append(self.errors.find_problems)
+        self.rejections = RejectionTracker(self.node)
+        self.problem_sources += [self.errors.find_problems, self.rejections.find_problems]
         self._entry_applied: defaultdict[type[Entry], EventSource[()]] = defaultdict(EventSource)
         self.observe_entries(lambda entry: self._entry_applied[type(entry)].emit())
 
@@ -194,12 +196,17 @@ class LeaderContext:
         error_result: ResultT | None,
         *arguments: *ArgumentsT,
     ) -> ResultT | None:
+        operation = getattr(function, "__qualname__", "a task")
         try:
-            return await function(*arguments)
+            result = await function(*arguments)
         except RpcError as error:
             log_failed_step(error)
+            self.rejections.record_step_failure(operation, error)
         except Exception as error:
-            self.errors.report_error(getattr(function, "__qualname__", "a task"), error)
+            self.errors.report_error(operation, error)
+        else:
+            self.rejections.record_success(operation)
+            return result
         return error_result
 
     def _check_term(self) -> None:

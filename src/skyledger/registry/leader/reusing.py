@@ -154,6 +154,7 @@ class Reuser:
 
     async def _match_block(self, campaign: SiteCampaign, request: MatchRequest) -> None:
         context, block, failures = self._context, request.block, self._failures
+        operation = f"the reuse of results in block {block}"
         try:
             obstacle = (
                 await self._commit_results(campaign, request) if request.sources and request.versions else ""
@@ -162,14 +163,15 @@ class Reuser:
                 await self._adopter.copy_results(campaign, block, request.epoch, request.skips_unreachable)
             await context.commit_entry(BlockMatched(campaign.name, block, request.epoch, obstacle))
             failures.pop(block, None)
+            context.rejections.record_success(operation)
         except RpcError as error:
             log_failed_step(error)
             failure = failures.get(block) or _Failure(
                 "", get_time(), 0.0, Backoff(RETRY_INTERVAL_S, MAX_RETRY_DELAY_S)
             )
-            failures[block] = failure._replace(
-                cause=str(error), retry_at=get_time() + failure.backoff.record_failure()
-            )
+            min_delay_s = context.rejections.record_failure(operation, error, lambda: block in failures)
+            delay_s = max(failure.backoff.record_failure(), min_delay_s)
+            failures[block] = failure._replace(cause=str(error), retry_at=get_time() + delay_s)
         finally:
             self._running.discard((campaign.name, block, request.epoch))
             self._changed.emit()
