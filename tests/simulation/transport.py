@@ -11,6 +11,7 @@ from random import Random
 from msgspec.structs import replace
 
 from skyledger.config.cluster import ClusterConfig, Node
+from skyledger.net.busy import MAX_BUSY_S
 from skyledger.net.listener import Listener
 from skyledger.net.rpc import Identity, Method, Network, RpcError
 from skyledger.net.sockets import Connector
@@ -18,7 +19,7 @@ from skyledger.net.transport import TlsNetwork, bind_listener
 from skyledger.net.validation import PeerValidator
 from skyledger.system.errors import SkyledgerError
 from tests.simulation.capacity import SYSTEM_CALL_S, consume_cpu_time, current_run_queue
-from tests.simulation.links import Route
+from tests.simulation.links import Route, get_virtual_time
 from tests.simulation.loop import SimulatedLoop, SimulatedProcess, get_current_process, raise_if_killed
 from tests.simulation.network import NetworkEvent, SimulatedFabric
 from tests.simulation.tcp import Endpoint, ListeningSocket, Socket
@@ -56,13 +57,18 @@ class SimulatedLoopThread:
 
 
 class SimulatedLoopProbe:
-    """Replaces `LoopProbe`, which reads stack frames."""
+    """Replaces `LoopProbe`, which reads stack frames and the thread's CPU time."""
 
     def __init__(self) -> None:
         self._run_queue = current_run_queue.get()
+        self._busy_s = self._busy_until = 0.0
 
-    def take_sample(self) -> float:
-        return self._run_queue.busy_s
+    def take_sample(self) -> tuple[float, float]:
+        """`busy_s` includes all of a callback from its start, so the callback's remaining time is added."""
+        queue, now = self._run_queue, get_virtual_time()
+        if queue.busy_s != self._busy_s:
+            self._busy_s, self._busy_until = queue.busy_s, now + MAX_BUSY_S
+        return queue.busy_s, max(min(queue.time(), self._busy_until) - now, 0.0)
 
 
 class SocketFabric(SimulatedFabric):
