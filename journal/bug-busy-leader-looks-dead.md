@@ -23,9 +23,9 @@ When a renewal is overdue, the child repeats them while any thread of the node c
 The thread stays, for stores and for a loop whose callbacks are short but block.
 
 **Measured.** `year-release.toml` on six cores of a busy machine, one run each. b6e99315 lost Lyra's leader as `submit` returned, and had no other election in 80 s.
-RESULTS
+With the fix, no term changed in 174 s, until I deleted the running cluster's data by mistake.
 
 **Tests.** `test_a_computation_causes_an_election_only_after_its_limit` in `tests/raft/test_keepalives.py`, and `tests/net/test_keepalive_process.py`.
 
 **Cost.** A leader in an infinite loop that computes is replaced after 15 s instead of 0.75 s. One that blocks or polls is replaced as before.
-Each registry node has a second process, COST, and one more connection to each peer.
+Each registry node has a second process, with about 20 MB of its own memory and 0.5 to 0.8% of a core, and one more connection to each peer.
