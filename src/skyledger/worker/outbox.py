@@ -50,7 +50,8 @@ FLUSH_BYTES = 16 << 20
 MAX_DELIVERY_DELAY_S = 2.0  # A worker with older results, and one result for each slot, asks for no lease.
 # No job starts above either limit. A longer queue would only delay sealing, and with it the patch jobs.
 MAX_UNREPORTED_BYTES = 256 << 20
-MAX_UNREPORTED_JOBS = 2 * MAX_COMPLETION_JOBS
+# A delivery waits for the stores, the registry's disks and the commit in turn, so two leave a core idle.
+MAX_UNREPORTED_JOBS = 4 * MAX_COMPLETION_JOBS
 MAX_CONCURRENT_DELIVERIES = 16
 MAX_REPORT_FAILURES = 64
 LEADER_TIMEOUT_S = 3.0
