@@ -8,7 +8,8 @@ import pyarrow as pa
 import pytest
 
 from skyledger import PatchBatch
-from skyledger.formats.catalog import decode_table, encode_rows_as_leaf
+from skyledger.formats.catalog import decode_table
+from skyledger.formats.flat_tables import encode_flat_leaf
 from skyledger.pipeline import gathering, inputs
 from skyledger.pipeline.columns import PackedColumn
 from skyledger.pipeline.inputs import BatchInputs, InputTable, SourceInputs
@@ -34,7 +35,7 @@ def encode_image(patches, values, column_type="int64", unit="ct"):
     ra, dec = ([item[axis] and float(item[axis]) for item in positions] for axis in range(2))
     flux = pa.field("flux", column_type, metadata={"unit": unit})
     table = pa.table([ra, dec, values], pa.schema([("ra", "float64"), ("dec", "float64"), flux]))
-    return encode_rows_as_leaf(table).contents
+    return encode_flat_leaf(table, {}).contents
 
 
 def build_batch(images, rows_by_patch):

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from skyledger.formats.catalog import encode_rows_as_leaf
+from skyledger.formats.flat_tables import encode_flat_leaf
 from skyledger.pipeline.catalog_files import read_catalog
 from skyledger.pipeline.catalog_types import cast_catalog
 from skyledger.pipeline.columns import PackedColumn
@@ -31,7 +31,7 @@ def create_inputs(*values):
 
 
 def gather_bands(*tables):
-    bands = create_inputs(*(encode_rows_as_leaf(table).contents for table in tables))
+    bands = create_inputs(*(encode_flat_leaf(table, {}).contents for table in tables))
     inputs = BatchInputs([SourceInputs(bands.table, [bands.rows])], np.arange(1))
     batch = PatchBatch(np.arange(1), np.zeros(1), np.zeros(1), inputs, 7, "lyra", 1, {})
     return gather_tables(batch)["table"][0]
@@ -69,7 +69,7 @@ def test_columns_of_two_jobs_may_not_differ_only_in_letter_case():
 
 def encode_table(writer, path):
     if writer == "leaf":
-        return encode_rows_as_leaf(create_table("ct")).contents
+        return encode_flat_leaf(create_table("ct"), {}).contents
     table = astropy.table.Table({"flux": [3.0], "sky": [4.0]}, units={"flux": "ct", "sky": "ct"})
     if writer == "astropy with a mask":
         table["sky"] = astropy.table.MaskedColumn(table["sky"], mask=True)

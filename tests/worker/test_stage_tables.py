@@ -1,5 +1,7 @@
 """The tables of stages other than the shorthand's patch stage (R24)."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -10,7 +12,7 @@ from skyledger.pipeline.planned_jobs import build_planned_batch
 from skyledger.plan.expansion import PlanExpander
 from skyledger.plan.healpix import compute_centers
 from skyledger.worker.failures import OutputError
-from skyledger.worker.tables import TableEncoder
+from skyledger.worker.tables import TableEncoder, encode_image_jobs
 from tests.plan.stage_plans import build_stage_plan
 from tests.release.stage_campaigns import STAGES
 
@@ -21,7 +23,11 @@ def create_encoder(stage):
     batch = build_planned_batch(
         PlanExpander(plan), block, np.arange(1), plan.pipeline, site="lyra", attempt=1
     )
-    return TableEncoder(batch, 0, spec), batch[0]
+    if stage != "calibrate":
+        return TableEncoder(batch, 0, spec), batch[0]
+    return SimpleNamespace(
+        encode_tables=lambda tables: encode_image_jobs(batch, spec, {0: tables})[0]
+    ), batch[0]
 
 
 def test_source_outside_the_patches_of_its_image_fails_the_job():

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator
+from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
@@ -109,22 +110,35 @@ def build_leaf(
     return _encode_leaf_rows(leaf, table.schema, table.num_rows - len(rows), allows_compact=allows_compact)
 
 
-def encode_rows_as_leaf(table: pa.Table) -> Leaf:
-    """Encode all rows of `table`, in their order and with no added column."""
-    return _encode_leaf_rows(pa.Table.from_arrays(table.columns, table.schema.names), table.schema, 0)
+def encode_rows_as_leaves(table: pa.Table, row_counts: list[int]) -> list[Leaf]:
+    """Encode each of the consecutive ranges with `row_counts` rows, in order and with no added column."""
+    rows = pa.Table.from_arrays(table.columns, table.schema.names)
+    metadata, schema_id = _describe_leaf(rows.schema, table.schema)
+    try:
+        return [
+            Leaf(_write_parquet(rows.slice(start, count), metadata), count, schema_id)
+            for start, count in zip(accumulate([0, *row_counts]), row_counts, strict=False)
+        ]
+    except pa.ArrowNotImplementedError as error:
+        raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
 
 
 def _encode_leaf_rows(
     rows: pa.Table, described_schema: pa.Schema, dropped_row_count: int, *, allows_compact: bool = False
 ) -> Leaf:
-    check_distinct_names(rows.schema.names)  # With the added columns.
-    metadata = _encode_column_metadata(described_schema)
-    schema_id = xxhash.xxh3_64_intdigest(bytes(rows.schema.serialize()) + metadata) >> 1
+    metadata, schema_id = _describe_leaf(rows.schema, described_schema)
     try:
         contents = _write_compact_leaf(rows, metadata) if allows_compact else None
         return Leaf(contents or _write_parquet(rows, metadata), rows.num_rows, schema_id, dropped_row_count)
     except pa.ArrowNotImplementedError as error:
         raise ValueError(f"catalog cannot be stored as Parquet: {error}") from error
+
+
+def _describe_leaf(schema: pa.Schema, described_schema: pa.Schema) -> tuple[bytes, int]:
+    """Return the footer's column metadata, and the schema's id."""
+    check_distinct_names(schema.names)  # With the added columns.
+    metadata = _encode_column_metadata(described_schema)
+    return metadata, xxhash.xxh3_64_intdigest(bytes(schema.serialize()) + metadata) >> 1
 
 
 def rewrite_leaf(leaf: pa.Table) -> bytes:

@@ -3,10 +3,8 @@
 About ten patches read each image, so a call takes many patches and decodes each image once for all of them.
 """
 
-from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
-from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -20,16 +18,15 @@ from skyledger.formats.catalog import (
     describe_columns,
 )
 from skyledger.formats.catalog_schema import unify_schemas, widen_table
-from skyledger.formats.flat_tables import filter_rows, find_located_rows
+from skyledger.formats.flat_tables import filter_rows, find_located_rows, group_by_schema
 from skyledger.formats.leaf_columns import take_rows
 from skyledger.formats.numeric_types import list_large_integer_columns
 from skyledger.pipeline.inputs import InputTable, SourceInputs
 from skyledger.pipeline.jobs import PatchBatch
 from skyledger.plan.arrays import IntArray, sort_unique
 
-KeyT = TypeVar("KeyT")
-
-MAX_CALL_INPUT_BYTES = 64 << 20  # Summed over the jobs of one call. It bounds the call's memory and duration.
+# Summed over a call's jobs. The call then takes about the leader's `HORIZON_S`, so leases fill all slots.
+MAX_CALL_INPUT_BYTES = 64 << 20
 
 
 def gather_tables(batch: PatchBatch) -> dict[str, list[pa.Table]]:
@@ -55,7 +52,7 @@ def count_call_jobs(sources: Sequence[SourceInputs], indexes: IntArray) -> int:
 
 def concatenate_tables(tables: Mapping[str, pa.Table]) -> pa.Table:
     """Raises `ValueError` if the types or units of a column conflict. The keys describe the tables' jobs."""
-    groups = _group_by_schema(tables)
+    groups = group_by_schema(tables)
     if len(groups) < 2:
         return pa.concat_tables(tables.values()) if tables else pa.table({})
     merged = {next(iter(group)): pa.concat_tables(group.values()) for group in groups}
@@ -110,7 +107,7 @@ def _decode_inputs(
         tables = {
             row: decode_table(value.as_buffer()) for row, value in zip(batch_rows, values.data, strict=True)
         }
-        for group in _group_by_schema(tables):
+        for group in group_by_schema(tables):
             row_counts = [table.num_rows for table in group.values()]
             yield np.array(list(group)), row_counts, describe_columns(pa.concat_tables(group.values()))
 
@@ -127,18 +124,6 @@ def _split_by_job(
     starts = np.flatnonzero(np.diff(jobs, prepend=-1) | np.diff(input_rows, prepend=-1))
     for start, stop in pairwise([*starts.tolist(), len(rows)]):
         yield (jobs.item(start), input_rows.item(start)), table.slice(start, stop - start)
-
-
-def _group_by_schema(tables: Mapping[KeyT, pa.Table]) -> list[dict[KeyT, pa.Table]]:
-    """Tables of one group also have equal units and descriptions."""
-    groups = defaultdict[bytes, dict[KeyT, pa.Table]](dict)
-    last_schema, group = None, dict[KeyT, pa.Table]()
-    for key, table in tables.items():
-        schema = table.schema
-        if last_schema is None or not schema.equals(last_schema, check_metadata=True):
-            last_schema, group = schema, groups[bytes(schema.serialize())]
-        group[key] = table
-    return list(groups.values())
 
 
 def _format_job(inputs: InputTable, row: int) -> str:

@@ -1,5 +1,6 @@
 """Validates what a pipeline returned, and converts it to columns of bytes."""
 
+import contextlib
 import struct
 from array import array
 from collections.abc import Callable, Mapping, Sequence
@@ -17,13 +18,13 @@ from skyledger.formats.catalog import CATALOG_OUTPUT, Leaf
 from skyledger.formats.columns import get_value_buffers
 from skyledger.formats.rows_header import MAX_OUTPUT_BYTES, TableSummary
 from skyledger.pipeline import BatchResult, ExcludeJob, PatchBatch
-from skyledger.pipeline.jobs import Batch
+from skyledger.pipeline.jobs import Batch, ImageBatch
 from skyledger.plan.arrays import BoolArray, IntArray
 from skyledger.software.records import Record
 from skyledger.specs.pipeline import StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, ProcessError, check_value_size, format_failure
-from skyledger.worker.tables import TableEncoder
+from skyledger.worker.tables import EncodedTable, TableEncoder, encode_image_jobs
 
 _SIZE = struct.Struct("q")
 
@@ -152,31 +153,49 @@ class ResultConverter:
             else:
                 results.outputs[name] = _convert_column(results, name, columns[name])
         if tables:
-            leaves = [self._encode_leaves(results, row, tables) for row in range(row_count)]
+            ended_rows = results.failures.keys() | results.exclusions.keys()
+            rows = [row for row in range(row_count) if row not in ended_rows]
+            encoded = self._encode_jobs(results, rows, tables)
+            results.leaves.update((row, self._summarize_leaves(item)) for row, item in encoded.items())
             for name in dict.fromkeys([*tables, *self.config.tables]):
-                results.outputs[name] = join_values([job_leaves.get(name, b"") for job_leaves in leaves])
+                results.outputs[name] = join_values(
+                    [encoded[row][name].leaf.contents if row in encoded else b"" for row in range(row_count)]
+                )
 
-    def _encode_leaves(self, results: Results, row: int, tables: dict[str, list[Any]]) -> dict[str, bytes]:
-        """Return one job's leaves by output name, or none if the job has an error."""
-        if row in results.failures or row in results.exclusions:
-            return {}
-        encoder = TableEncoder(self.batch, results.indexes.item(row), self.config, self.check_leaf_size)
-        try:
-            encoded = encoder.encode_tables({name: column[row] for name, column in tables.items()})
-        except OutputError as error:
-            results.add_error(row, error)
-            return {}
+    def _encode_jobs(
+        self, results: Results, rows: list[int], tables: dict[str, list[Any]]
+    ) -> dict[int, dict[str, EncodedTable]]:
+        """Return the tables of each of `rows`, apart from those for which this adds an error."""
+        returned = {
+            results.indexes.item(row): {name: column[row] for name, column in tables.items()} for row in rows
+        }
+        if isinstance(self.batch, ImageBatch) and len(rows) > 1:
+            with contextlib.suppress(OutputError):  # Each job is then encoded alone, and gets its own error.
+                return dict(zip(rows, encode_image_jobs(self.batch, self.config, returned), strict=True))
+        encoded = {}
+        for row, (index, outputs) in zip(rows, returned.items(), strict=True):
+            try:
+                encoded[row] = self._encode_job(index, outputs)
+            except OutputError as error:
+                results.add_error(row, error)
+        return encoded
+
+    def _encode_job(self, index: int, outputs: dict[str, Any]) -> dict[str, EncodedTable]:
+        if isinstance(self.batch, ImageBatch):
+            return encode_image_jobs(self.batch, self.config, {index: outputs})[0]
+        return TableEncoder(self.batch, index, self.config, self.check_leaf_size).encode_tables(outputs)
+
+    def _summarize_leaves(self, encoded: dict[str, EncodedTable]) -> LeafSummary:
         catalogs = [encoded[CATALOG_OUTPUT]] if CATALOG_OUTPUT in encoded else []
         others = [encoded[name] for name in self.config.tables]
         leaf = catalogs[0].leaf if catalogs else Leaf(b"", 0, 0)
-        results.leaves[row] = LeafSummary(
+        return LeafSummary(
             leaf.row_count,
             leaf.schema_id,
             leaf.dropped_row_count,
             tuple((item.leaf.row_count, item.leaf.schema_id) for item in others),
             tuple(item.summary for item in catalogs + others),
         )
-        return {name: item.leaf.contents for name, item in encoded.items()}
 
 
 def _convert_column(results: Results, name: str, column: Any) -> ByteColumn:

@@ -1,33 +1,22 @@
-"""Encodes the catalog and the `tables` that one job returned, for a stage of any dimension (R24)."""
+"""Encodes the catalog and the `tables` that jobs returned, for a stage of any dimension (R24)."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-import numpy as np
 import pyarrow as pa
 
-from skyledger.formats.catalog import (
-    CATALOG_OUTPUT,
-    INDEX_COLUMN,
-    INDEX_ORDER,
-    Leaf,
-    compute_row_cells,
-    encode_leaf_with_cells,
-    validate_column_names,
-)
+from skyledger.formats.catalog import CATALOG_OUTPUT, Leaf, encode_leaf_with_cells
 from skyledger.formats.flat_tables import JobKey, encode_flat_leaf
 from skyledger.formats.rows_header import TableSummary
 from skyledger.formats.table_leaves import (
-    OBJECT_POSITION_COLUMNS,
-    ROW_ID_COLUMN,
     Objects,
     count_leaf_rows,
     encode_table_leaves,
     index_leaf_objects,
     index_returned_objects,
     split_unlocated_objects,
-    split_unlocated_rows,
 )
 from skyledger.pipeline.catalog_types import cast_catalog, resolve_column_types
 from skyledger.pipeline.jobs import Batch, ImageBatch, PatchBatch
@@ -35,6 +24,7 @@ from skyledger.plan.arrays import IntArray
 from skyledger.specs.pipeline import REFERENCE_COLUMN, UNLOCATED_SUFFIX, StageSpec
 from skyledger.system.text import format_type_name
 from skyledger.worker.failures import OutputError, check_value_size
+from skyledger.worker.image_tables import encode_image_tables
 from skyledger.worker.positions import summarize_table
 from skyledger.worker.processes.output_memory import MIN_CHECKED_BYTES
 
@@ -47,9 +37,29 @@ class EncodedTable(NamedTuple):
 _EMPTY_TABLE = EncodedTable(Leaf(b"", 0, 0), TableSummary(position_sample=b""))
 
 
+def encode_image_jobs(
+    batch: ImageBatch, config: StageSpec, returned: Mapping[int, Mapping[str, Any]]
+) -> list[dict[str, EncodedTable]]:
+    """Like `TableEncoder.encode_tables` for jobs by index. An `OutputError` does not name its job."""
+    encoded: dict[int, dict[str, EncodedTable]] = {index: {} for index in returned}
+    for name in next(iter(returned.values()), ()):
+        with _report_output_errors(name):
+            types = resolve_column_types(config, name)
+            tables = {index: _cast_table(outputs[name], types) for index, outputs in returned.items()}
+            for index, (leaf, large_columns, unlocated_rows) in encode_image_tables(batch, tables).items():
+                check_value_size(len(leaf.contents))
+                summary = TableSummary(large_integer_columns=large_columns, position_sample=b"")
+                encoded[index][name] = EncodedTable(leaf, summary)
+                if name + UNLOCATED_SUFFIX in config.tables:
+                    unlocated = _encode_flat_table(batch, index, unlocated_rows)
+                    check_value_size(len(unlocated.leaf.contents))
+                    encoded[index][name + UNLOCATED_SUFFIX] = unlocated
+    return list(encoded.values())
+
+
 @dataclass(frozen=True, slots=True)
 class TableEncoder:
-    """Encodes the tables of the job at `index` of `batch`."""
+    """Encodes the tables of the job at `index` of `batch`, which is not of a detector stage."""
 
     batch: Batch
     index: int
@@ -61,18 +71,15 @@ class TableEncoder:
         """Return each of `returned`, and the tables of their unlocated rows. Raises `OutputError`."""
         encoded, catalog = {}, None
         for name in sorted(returned, key=lambda name: name != CATALOG_OUTPUT):
-            try:
-                if not isinstance(returned[name], pa.Table):
-                    raise ValueError(f"got {format_type_name(returned[name])}; expected a pyarrow.Table")
-                table = cast_catalog(returned[name], resolve_column_types(self.config, name))
+            with _report_output_errors(name):
+                table = _cast_table(returned[name], resolve_column_types(self.config, name))
                 catalog = table if name == CATALOG_OUTPUT else catalog
                 encoded[name], unlocated_rows = self._encode_table(name, table, catalog)
                 check_value_size(len(encoded[name].leaf.contents))
                 if self._allows_unlocated(name):
-                    encoded[name + UNLOCATED_SUFFIX] = self._encode_flat_table(unlocated_rows)
-                    check_value_size(len(encoded[name + UNLOCATED_SUFFIX].leaf.contents))
-            except (ValueError, pa.ArrowException) as error:
-                raise OutputError(f"output {name!r}: {error}") from error
+                    unlocated = _encode_flat_table(self.batch, self.index, unlocated_rows)
+                    check_value_size(len(unlocated.leaf.contents))
+                    encoded[name + UNLOCATED_SUFFIX] = unlocated
         return encoded
 
     def _allows_unlocated(self, name: str) -> bool:
@@ -83,17 +90,15 @@ class TableEncoder:
     ) -> tuple[EncodedTable, pa.Table]:
         """Also return the rows without a position."""
         batch = self.batch
-        if isinstance(batch, ImageBatch):
-            return self._encode_image_table(batch, table)
         if not isinstance(batch, PatchBatch):
-            return self._encode_flat_table(table), table[:0]
+            return _encode_flat_table(self.batch, self.index, table), table[:0]
         patch, order = batch.patch.item(self.index), batch.order
         objects = None if name == CATALOG_OUTPUT else self._find_objects(batch, table, catalog)
         if self.check_leaf_size and table.nbytes >= MIN_CHECKED_BYTES:
             self.check_leaf_size(table.nbytes * count_leaf_rows(table, objects, patch, order) // len(table))
         if batch.band is not None:  # A fault must fail this job, and not the one that gathers the bands.
             encode_table_leaves(table, objects, patch, order, allows_unlocated=True)
-            return self._encode_flat_table(table), table[:0]
+            return _encode_flat_table(self.batch, self.index, table), table[:0]
         allows_unlocated = self._allows_unlocated(name)
         allows_compact = name not in batch.read_outputs  # A command may use any Parquet reader.
         own_cells: IntArray | None
@@ -120,38 +125,31 @@ class TableEncoder:
             return objects
         return objects._replace(reference_column=REFERENCE_COLUMN, first_reference=0)
 
-    def _encode_image_table(self, batch: ImageBatch, table: pa.Table) -> tuple[EncodedTable, pa.Table]:
-        """The leaf has every row, and counts those with a position, which the patches must publish."""
-        located, unlocated_rows = split_unlocated_rows(table)
-        if located.num_rows:
-            reserved_names = (INDEX_COLUMN, ROW_ID_COLUMN, "patch", *OBJECT_POSITION_COLUMNS)
-            validate_column_names(table.schema.names, reserved_names)
-            self._check_image_positions(batch, located)
-        leaf, summary = self._encode_flat_table(table)
-        return EncodedTable(leaf._replace(row_count=located.num_rows), summary), unlocated_rows
 
-    def _check_image_positions(self, batch: ImageBatch, table: pa.Table) -> None:
-        assert batch.reading_patches is not None
-        patches = compute_row_cells(table)[1] >> 2 * (INDEX_ORDER - batch.patch_order)
-        allowed = np.array(batch.reading_patches[self.index])  # Ascending, so faster than with `np.isin`.
-        if len(rows := np.flatnonzero(allowed.take(allowed.searchsorted(patches), mode="clip") != patches)):
-            ra, dec = (table[name][int(rows[0])].as_py() for name in ("ra", "dec"))
-            raise ValueError(
-                f"{len(rows):,} of {len(table):,} rows lie in patches that do not read this image, such as "
-                f"ra = {ra}, dec = {dec}; the image's centre is at ra = {batch.ra[self.index]:.5f}, dec = "
-                f"{batch.dec[self.index]:.5f}; return ICRS degrees, correct the pointing or the camera, or "
-                "raise sky.input_margin_arcsec above their error"
-            )
+@contextmanager
+def _report_output_errors(name: str) -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, pa.ArrowException) as error:
+        raise OutputError(f"output {name!r}: {error}") from error
 
-    def _encode_flat_table(self, table: pa.Table) -> EncodedTable:
-        if not table.num_rows:
-            return _EMPTY_TABLE
-        leaf = encode_flat_leaf(table, self._get_key())
-        return EncodedTable(leaf, summarize_table(table, leaf, 0, 0, None))
 
-    def _get_key(self) -> JobKey:
-        """The stage that gathers a patch's bands adds `patch` itself."""
-        columns = {name: getattr(self.batch, name, None) for name in ("exposure_id", "detector", "band")}
-        if isinstance(self.batch, PatchBatch) and self.batch.band is None:
-            columns = {"patch": self.batch.patch}
-        return {name: column.item(self.index) for name, column in columns.items() if column is not None}
+def _cast_table(returned: object, types: Mapping[str, pa.DataType]) -> pa.Table:
+    if not isinstance(returned, pa.Table):
+        raise ValueError(f"got {format_type_name(returned)}; expected a pyarrow.Table")
+    return cast_catalog(returned, types)
+
+
+def _encode_flat_table(batch: Batch, index: int, table: pa.Table | None) -> EncodedTable:
+    if table is None or not table.num_rows:
+        return _EMPTY_TABLE
+    leaf = encode_flat_leaf(table, _get_key(batch, index))
+    return EncodedTable(leaf, summarize_table(table, leaf, 0, 0, None))
+
+
+def _get_key(batch: Batch, index: int) -> JobKey:
+    """The stage that gathers a patch's bands adds `patch` itself."""
+    columns = {name: getattr(batch, name, None) for name in ("exposure_id", "detector", "band")}
+    if isinstance(batch, PatchBatch) and batch.band is None:
+        columns = {"patch": batch.patch}
+    return {name: column.item(index) for name, column in columns.items() if column is not None}
