@@ -1,8 +1,7 @@
 """CPU time of the registry leaders during a whole campaign, at the year's number of blocks and machines.
 
-The services, state machines, front ends and message encoding are real, and run in virtual time, in which a
-leader is never overloaded. Raft, TLS and the stores are stubs, so the calls, entries and bytes that would
-load those are counted instead.
+The services, state machines, front ends and message encoding are real, and run in virtual time. Raft, TLS
+and the stores are stubs, so the calls, entries and bytes that would load those are counted instead.
 """
 
 import argparse
@@ -11,7 +10,7 @@ import contextvars
 import gc
 import hashlib
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -48,6 +47,7 @@ BYTES_PER_JOB = 200  # In its manifest, and again in its INPUT pack.
 BYTES_PER_PATCH = 20_000
 STORE_BYTES_PER_S = 20e6
 PROGRESS_INTERVAL_S = 20
+MAX_CPU_CREDIT_S = 0.002  # Saves a timer for each callback.
 HANDLERS = {
     sites.GET_REPORTS.name: lambda services: services.reporter.get_reports,
     sites.OFFER_BLOCK.name: lambda services: services.controller.receive_offer,
@@ -58,6 +58,7 @@ HANDLERS = {
 }
 
 current_leader = contextvars.ContextVar[str | None]("current_leader", default=None)  # A site, or "ledger".
+run_handle = SimulatedLoop.run_handle
 
 
 class Stubs:
@@ -172,7 +173,8 @@ class Model:
         self.services: dict[str, LeaderServices] = {}
         self.call_counts, self.byte_counts = Counter[str](), Counter[str]()
         self.cpu_seconds, self.longest_steps_s = Counter[str](), Counter[str]()  # By `current_leader`.
-        self._busy_seconds = Counter[str]()
+        self._busy_seconds, self._free_at = Counter[str](), Counter[str]()
+        self._ready_handles = defaultdict[str, deque](deque)
         self._contexts = {name: contextvars.Context() for name in (*shares, "ledger")}
         for name, context in self._contexts.items():
             context.run(current_leader.set, name)
@@ -206,18 +208,7 @@ class Model:
         return decode_body(memoryview(reply), method.reply_type)
 
     async def run_campaign(self) -> None:
-        run_handle = SimulatedLoop.run_handle
-
-        def time_handle(loop: SimulatedLoop, handle: Any) -> bool:
-            if (leader := handle.context.get(current_leader)) is None:
-                return run_handle(loop, handle)
-            started_at = time.perf_counter()
-            has_run = run_handle(loop, handle)
-            self.cpu_seconds[leader] += (duration_s := time.perf_counter() - started_at)
-            self.longest_steps_s[leader] = max(self.longest_steps_s[leader], duration_s)
-            return has_run
-
-        with mock.patch.object(SimulatedLoop, "run_handle", time_handle):
+        with mock.patch.object(SimulatedLoop, "run_handle", lambda _, handle: self._submit_handle(handle)):
             for site in self.cluster.sites:
                 await self.start_task(site, self._start_leader(site))
                 self._start_machines(site)
@@ -231,6 +222,28 @@ class Model:
                     await asyncio.sleep(0.0 if campaign.is_complete else 1.0)
                 self._print_progress(self.cpu_seconds - cpu_seconds, self._busy_seconds - busy_seconds)
         self._print_totals()
+
+    def _submit_handle(self, handle: Any) -> bool:
+        if (leader := handle.context.get(current_leader)) is None:
+            return run_handle(asyncio.get_running_loop(), handle)
+        self._ready_handles[leader].append(handle)
+        if len(self._ready_handles[leader]) == 1:
+            self._run_handles(leader)
+        return True
+
+    def _run_handles(self, leader: str) -> None:
+        """Run callbacks in turn. Each takes `leader_slowdown` times its CPU time in virtual time."""
+        loop, handles = asyncio.get_running_loop(), self._ready_handles[leader]
+        while handles:
+            if self._free_at[leader] > get_time() + MAX_CPU_CREDIT_S:
+                loop.call_at(self._free_at[leader], self._run_handles, leader, context=contextvars.Context())
+                return
+            started_at = time.perf_counter()
+            run_handle(loop, handles.popleft())
+            self.cpu_seconds[leader] += (duration_s := time.perf_counter() - started_at)
+            self.longest_steps_s[leader] = max(self.longest_steps_s[leader], duration_s)
+            virtual_s = self._options.leader_slowdown * duration_s
+            self._free_at[leader] = max(self._free_at[leader], get_time()) + virtual_s
 
     def _print_totals(self) -> None:
         for name, seconds in self.cpu_seconds.items():
@@ -295,6 +308,7 @@ def parse_options() -> argparse.Namespace:
     add("--scale", type=float, default=1.0, help="factor on the exposure count and the sky area")
     add("--machines", type=int, default=248, help="at all sites together, each with a store and a worker")
     add("--slowdown", type=float, default=1.0, help="factor on the duration of each job")
+    add("--leader-slowdown", type=float, default=0.0, help="virtual seconds for each CPU second of a leader")
     add("--seconds", type=float, default=float("inf"), help="virtual time at which the run ends early")
     add("--store-loss-at-s", type=float, default=float("inf"), help="when each site loses a store")
     return parser.parse_args()
