@@ -14,7 +14,7 @@ JOB_S = 1e-3
 
 @pytest.mark.parametrize(
     ("worker_count", "runnable_s", "mean_job_s"),
-    [(16, 1000.0, JOB_S), (1000, 2.0, JOB_S), (1000, 1000.0, 0.2), (1000, 0.0, 0.0)],
+    [(16, 1000.0, JOB_S), (1000, 1.0, JOB_S), (1000, 1000.0, 0.2), (1000, 0.0, 0.0)],
     ids=["few workers", "short queue", "long jobs", "no duration"],
 )
 def test_polls_are_not_delayed(worker_count, runnable_s, mean_job_s):

@@ -1,7 +1,7 @@
 import pytest
 
 from skyledger.registry.entries import PendingReassignment
-from tests.ledger.fixtures import BORDER, I0, I1, LYRA, NORTHMOOR, P0, LedgerHarness
+from tests.ledger.fixtures import BORDER, I0, I1, LYRA, NORTHMOOR, P0, WESTHAVEN, LedgerHarness
 from tests.registry.fixtures import SiteHarness, build_strip_graph, decode_jobs
 
 
@@ -15,6 +15,20 @@ def test_block_that_another_site_reads_goes_first():
         (BORDER, 20),
         (I0, 10),
     ]
+
+
+def test_only_a_move_from_or_to_the_site_rebuilds_its_queue():
+    site = SiteHarness(LedgerHarness([NORTHMOOR, LYRA, NORTHMOOR, LYRA, NORTHMOOR]))
+    ranks = site.scheduler.queue.ranks
+    site.ledger.move_blocks(LYRA, WESTHAVEN, I1)
+    site.copy_ledger()
+    assert site.scheduler.queue.ranks is ranks and site.campaign.ledger.records[I1].owner == WESTHAVEN
+    site.ledger.move_blocks(WESTHAVEN, NORTHMOOR, I1, epoch=2)
+    site.copy_ledger()
+    assert I1 in site.scheduler.queue.ranks
+    site.ledger.move_blocks(NORTHMOOR, LYRA, I0)
+    site.copy_ledger()
+    assert I0 not in site.scheduler.queue.ranks
 
 
 def test_patch_block_runs_before_the_next_shard_once_its_inputs_are_sealed():

@@ -10,7 +10,7 @@ HORIZON_S = 0.5
 SHORT_JOB_S = 0.1  # A worker with shorter jobs polls at this interval, unless its leader adds a delay.
 TARGET_POLLS_PER_S = 160  # For a whole site.
 MAX_POLL_INTERVAL_S = 0.5
-MAX_RUNNABLE_SHARE = 0.05  # The poll interval, as a fraction of the site's runnable time.
+MAX_RUNNABLE_SHARE = 0.1  # The poll interval, as a fraction of the site's runnable time.
 # A worker is refilled below 1.75 horizons, so it has more jobs left when a delayed poll arrives, not fewer.
 HORIZON_TO_DELAY_RATIO = 1.25
 COMMITS_PER_POLL_DELAY = 16

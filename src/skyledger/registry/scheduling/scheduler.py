@@ -67,7 +67,7 @@ class Scheduler:
         self.attributor = FailureAttributor(campaign, leases, self.queue, self.estimate_duration)
         self.pace = Pace()
         self._stragglers: list[ActiveLease] = []
-        self._ownership_sequence = campaign.ledger.ownership_sequence
+        self._event_count = len(campaign.ledger.history)
         self._action_count = len(campaign.ledger.actions)
 
     def observe_entry(self, entry: Entry, now: float) -> None:
@@ -109,11 +109,10 @@ class Scheduler:
         self.queue.update_ending_phases()
         is_backlogged = self.leases.job_count > 0 and self.queue.has_jobs  # A pause ends all leases.
         self.throughput.advance_time(now, self.leases.slot_count, is_backlogged=is_backlogged)
-        job_counts = self.queue.job_counts
-        mean_job_s = self.durations.sum_seconds(job_counts) / max(1, sum(job_counts.values()))
-        self.pace = choose_pace(
-            len(self.leases.usable_workers), self._estimate_runnable_seconds(), mean_job_s
-        )
+        if not self.queue.is_rebuilding:  # Its counts are incomplete meanwhile.
+            job_counts, worker_count = self.queue.job_counts, len(self.leases.usable_workers)
+            mean_job_s = self.durations.sum_seconds(job_counts) / max(1, sum(job_counts.values()))
+            self.pace = choose_pace(worker_count, self._estimate_runnable_seconds(), mean_job_s)
 
     def record_memory_requests(self, requests: Sequence[MemoryRequest]) -> None:
         for request in requests:
@@ -362,8 +361,11 @@ class Scheduler:
 
     def _follow_records(self, base_sequence: int) -> None:
         ledger, readers = self.campaign.ledger, self.campaign.graph.readers
-        if self._ownership_sequence != ledger.ownership_sequence:
-            self._ownership_sequence = ledger.ownership_sequence
+        events, self._event_count = ledger.history[self._event_count :], len(ledger.history)
+        owners = {item.previous_owner for item in events}.union(
+            record.owner for item in events for record in item.blocks
+        )
+        if self.campaign.site in owners:  # A move between other sites changes no job or export of this one.
             self.queue.start_rebuild()
             return
         blocks: set[int] = set()
