@@ -1,6 +1,7 @@
 import hashlib
 import subprocess
 import sys
+import zlib
 
 import msgspec
 import numpy as np
@@ -14,11 +15,19 @@ from pyroaring import BitMap
 from skyledger.formats.digests import DIGEST_DTYPE, compute_input_digests
 from skyledger.formats.manifest import read_output_locations
 from skyledger.formats.rows import Provenance
-from skyledger.formats.rows_header import decode_rows, encode_rows, validate_completion
+from skyledger.formats.rows_header import (
+    COMPRESSED_ROWS_MAGIC,
+    MIN_COMPRESSED_JOBS,
+    CompressedRows,
+    decode_rows,
+    encode_rows,
+    validate_completion,
+)
 from skyledger.formats.sealing import build_manifest
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.work import MAX_COMPLETION_JOBS
 from tests.formats.builders import PIPELINE, complete_jobs, make_outcomes, make_output, make_seal_request
+from tests.history.checker.rows import fingerprint_reported_rows
 from tests.stages import IMAGE_STAGE
 
 
@@ -69,6 +78,37 @@ def test_completion_costs_at_most_48_bytes_per_row(job_count):
     assert len(msgspec.msgpack.encode(completion)) <= 48 * 5 * job_count
 
 
+def test_large_completion_is_little_more_than_its_digests_and_decodes_to_the_same_rows(monkeypatch):
+    jobs = range(MIN_COMPRESSED_JOBS)
+    compressed, _ = complete_jobs(jobs, exclusions={5: "cloud"})
+    monkeypatch.setattr("skyledger.formats.rows.MIN_COMPRESSED_JOBS", len(jobs) + 1)
+    plain, _ = complete_jobs(jobs, exclusions={5: "cloud"})
+    assert len(compressed.rows) < (5 * 32 + 8) * len(jobs) < 0.85 * len(plain.rows)
+    assert decode_rows(compressed.rows) == decode_rows(plain.rows)
+    assert validate_completion(compressed, len(jobs), PIPELINE, IMAGE_STAGE) == BitMap(jobs)
+    fingerprints = [fingerprint_reported_rows(bytes(item.rows), jobs) for item in (compressed, plain)]
+    assert fingerprints[0] == fingerprints[1]
+
+
+@pytest.mark.parametrize(
+    ("job_count", "byte_planes"),
+    [
+        (0, zlib.compress(b"")),
+        (3, b"not deflated"),
+        (3, zlib.compress(b"")),
+        (3, zlib.compress(bytes(3 * 48))[:-1]),
+        (3, zlib.compress(bytes(3 * 48 + 1))),
+        (7, zlib.compress(bytes(7 * 48))),
+        (3, zlib.compress(bytes(3 << 20))),
+    ],
+    ids=["no_job", "not_deflated", "empty", "truncated", "uneven_planes", "uneven_digests", "too_large"],
+)
+def test_malformed_compressed_rows_are_rejected(job_count, byte_planes):
+    rows = CompressedRows(replace(ROWS, records=bytes(3 * 5 * 32)), job_count, byte_planes)
+    with pytest.raises(ValueError, match="malformed"):
+        decode_rows(memoryview(COMPRESSED_ROWS_MAGIC + msgspec.msgpack.encode(rows)))
+
+
 @pytest.mark.parametrize("jobs", [[], [1, 1], range(MAX_COMPLETION_JOBS + 1)])
 def test_invalid_job_lists_are_rejected(jobs):
     with pytest.raises(ValueError, match="distinct"):
@@ -88,7 +128,8 @@ INPUT_BYTES = sum(len(make_output("image", job, "a")) for job in range(3))
         ({"jobs": BitMap().serialize()}, "0 jobs"),
         ({"jobs": BitMap([0, 1, 4]).serialize()}, "job 4 is outside"),
         ({"jobs": BitMap([0, 1]).serialize()}, "records have"),
-        ({"rows": b"SLR\x06" + COMPLETION.rows[4:]}, "rows start with"),
+        ({"rows": b"SLR\x07" + COMPLETION.rows[4:]}, "rows start with"),
+        ({"rows": COMPRESSED_ROWS_MAGIC + COMPLETION.rows[4:]}, "malformed"),
         ({"rows": COMPLETION.rows[:-1]}, "malformed"),
         ({"rows": encode_rows(replace(ROWS, exclusions={3: "other job"}))}, "exclusions"),
         ({"rows": encode_rows(replace(ROWS, exclusions={-1: "negative job"}))}, "exclusions"),

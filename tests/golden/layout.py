@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from skyledger.formats.manifest import ManifestHeader
-from skyledger.formats.rows_header import Rows
+from skyledger.formats.rows_header import CompressedRows, Rows
 from skyledger.plan.plan import _StoredPlan
 from skyledger.protocol.deployment import Stamp
 from skyledger.protocol.ledger import LedgerDelta, Proposal
@@ -28,6 +28,7 @@ FORMATS = {
     "registry snapshot": _Snapshot,
     "plan": _StoredPlan,
     "rows": Rows,
+    "compressed rows": CompressedRows,
     "stamp": Stamp,
     "manifest header": ManifestHeader,
     "raft frame": Metadata | LogRecord | SnapshotRecord | RuntimeRecord,

@@ -15,10 +15,12 @@ from skyledger.formats.digests import Digests, hash_ranges
 from skyledger.formats.rows_header import (
     MAX_OUTPUT_BYTES,
     MAX_REASON_LENGTH,
+    MIN_COMPRESSED_JOBS,
     USAGE_DTYPE,
     Records,
     Rows,
     SharedInput,
+    encode_compressed_rows,
     encode_rows,
     get_output_kinds,
     get_record_dtype,
@@ -160,7 +162,7 @@ def build_completion(
         inputs_digest,
         slot_seconds,
         files,
-        encode_rows(rows),
+        encode_rows(rows) if len(jobs) < MIN_COMPRESSED_JOBS else encode_compressed_rows(rows, records.dtype),
         excluded_jobs=tuple(exclusions),
     )
     return completion, packs

@@ -3,15 +3,17 @@
 `rows` is `ROWS_MAGIC`, then a MessagePack `Rows`. Each job has one fixed-width record, so that a store
 merges thousands of small completions with one concatenation. Offsets are not stored: a pack holds its
 outputs in the stage's order, each with its values in job order. A completion may append its INTERMEDIATE
-pack to its INPUT pack.
+pack to its INPUT pack. A large completion has `COMPRESSED_ROWS_MAGIC` and a `CompressedRows` instead.
 """
 
 import enum
 import functools
+import zlib
 from typing import Annotated
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
@@ -22,7 +24,10 @@ from skyledger.specs.stages import Dimension, Stage
 from skyledger.specs.stored import AddedIn
 
 ROWS_MAGIC = b"SLR\x05"  # The last byte is the format version.
-_READABLE_MAGICS = (b"SLR\x01", b"SLR\x02", b"SLR\x03", b"SLR\x04", ROWS_MAGIC)
+_PLAIN_MAGICS = (b"SLR\x01", b"SLR\x02", b"SLR\x03", b"SLR\x04", ROWS_MAGIC)
+COMPRESSED_ROWS_MAGIC = b"SLR\x06"
+MIN_COMPRESSED_JOBS = 1024
+_MAX_FIELD_BYTES = 128  # Of one job's usage and record, besides the digest and the size of each output.
 DIGEST_BYTES = 32
 MAX_OUTPUT_BYTES = 2**32 - 1
 MAX_REASON_LENGTH = 500
@@ -94,7 +99,17 @@ class Rows(Message, frozen=True):
     shared_input: Annotated[SharedInput | None, AddedIn(5)] = None  # See `has_shared_input`.
 
 
+class CompressedRows(Message, frozen=True):
+    """Only digests are incompressible. The other fields are a fifth of a row with five outputs."""
+
+    rows: Rows  # Its `records` have only `sha256`, and its `usage` is empty.
+    job_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_COMPLETION_JOBS)]
+    # Deflated. For each further byte of a record, and then of a usage item, its value in every job.
+    byte_planes: memoryview
+
+
 _ROWS_DECODER = msgspec.msgpack.Decoder(Rows)
+_COMPRESSED_ROWS_DECODER = msgspec.msgpack.Decoder(CompressedRows)
 
 
 def has_shared_input(pipeline: PipelineSpec, stage: Stage) -> bool:
@@ -154,13 +169,41 @@ def encode_rows(rows: Rows) -> memoryview:
     return memoryview(ROWS_MAGIC + msgspec.msgpack.encode(rows))
 
 
+def encode_compressed_rows(rows: Rows, dtype: np.dtype[np.void]) -> memoryview:
+    """`dtype` is that of the records, each of which must have its `usage`."""
+    records = np.frombuffer(rows.records, np.uint8).reshape(-1, dtype.itemsize)
+    usage = np.frombuffer(rows.usage, np.uint8).reshape(len(records), USAGE_DTYPE.itemsize)
+    digests, fields = np.split(records, [dtype["sha256"].itemsize], axis=1)
+    planes = zlib.compress(np.hstack([fields, usage]).T.tobytes(), 1)
+    rows = replace(rows, records=digests.flatten().data, usage=b"")
+    body = msgspec.msgpack.encode(CompressedRows(rows, len(records), memoryview(planes)))
+    return memoryview(COMPRESSED_ROWS_MAGIC + body)
+
+
 def decode_rows(data: memoryview) -> Rows:
-    if (magic := bytes(data[: len(ROWS_MAGIC)])) not in _READABLE_MAGICS:
-        raise ValueError(f"rows start with {magic!r}; expected one of {_READABLE_MAGICS}")
+    magic, body = bytes(data[: len(ROWS_MAGIC)]), data[len(ROWS_MAGIC) :]
+    if magic not in (magics := (*_PLAIN_MAGICS, COMPRESSED_ROWS_MAGIC)):
+        raise ValueError(f"rows start with {magic!r}; expected one of {magics}")
     try:
-        return _ROWS_DECODER.decode(data[len(ROWS_MAGIC) :])
-    except msgspec.DecodeError as error:
+        if magic == COMPRESSED_ROWS_MAGIC:
+            return _decompress_rows(_COMPRESSED_ROWS_DECODER.decode(body))
+        return _ROWS_DECODER.decode(body)
+    except (msgspec.DecodeError, ValueError, zlib.error) as error:
         raise ValueError(f"rows are malformed: {error}") from error
+
+
+def _decompress_rows(compressed: CompressedRows) -> Rows:
+    rows, job_count, inflater = compressed.rows, compressed.job_count, zlib.decompressobj()
+    max_bytes = len(rows.records) * 4 // DIGEST_BYTES + job_count * _MAX_FIELD_BYTES
+    data = inflater.decompress(compressed.byte_planes, max_bytes)
+    if not inflater.eof or len(data) < job_count * USAGE_DTYPE.itemsize:
+        raise ValueError(f"byte_planes is truncated, or inflates to over {max_bytes} bytes")
+    planes = np.frombuffer(data, np.uint8).reshape(-1, job_count)
+    fields, usage = np.split(planes.T, [-USAGE_DTYPE.itemsize], axis=1)
+    digests = np.frombuffer(rows.records, np.uint8).reshape(job_count, -1)
+    records = np.empty((job_count, digests.shape[1] + fields.shape[1]), np.uint8)
+    np.concatenate([digests, fields], axis=1, out=records)
+    return replace(rows, records=records.ravel().data, usage=usage.tobytes())
 
 
 def validate_completion(

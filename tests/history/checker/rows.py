@@ -2,12 +2,16 @@
 
 import hashlib
 import struct
+import zlib
 from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 
 ROWS_MAGIC = b"SLR\x05"
+COMPRESSED_ROWS_MAGIC = b"SLR\x06"
+USAGE_BYTES = 8
+RECORDS_INDEX = 4
 EMPTY_DIGEST = hashlib.sha256().digest()  # An excluded job reports it for each output.
 # The fields of a record after its outputs. A record has those that are columns of its stage's manifests.
 FIELD_FORMATS = {
@@ -26,9 +30,13 @@ SHARED_INPUT_INDEX = 11
 
 def fingerprint_reported_rows(rows: bytes, jobs: Sequence[int]) -> list[str]:
     """Return one fingerprint for each of the ascending `jobs` of a completion."""
-    if not rows.startswith(ROWS_MAGIC):
-        raise ValueError(f"rows start with {rows[:4]!r}; expected {ROWS_MAGIC!r}")
+    if not rows.startswith((ROWS_MAGIC, COMPRESSED_ROWS_MAGIC)):
+        raise ValueError(
+            f"rows start with {rows[:4]!r}; expected {ROWS_MAGIC!r} or {COMPRESSED_ROWS_MAGIC!r}"
+        )
     fields = msgspec.msgpack.decode(rows[len(ROWS_MAGIC) :])
+    if rows.startswith(COMPRESSED_ROWS_MAGIC):
+        fields = _restore_records(*fields)
     worker, version, string_ids, exclusions, records, dropped_row_counts = fields[:6]
     if string_ids:
         raise ValueError("the checker supports neither text exposure ids nor the dimension patch_band")
@@ -40,6 +48,16 @@ def fingerprint_reported_rows(rows: bytes, jobs: Sequence[int]) -> list[str]:
         dropped_row_count = dropped_row_counts[index] if dropped_row_counts else None
         fingerprints.append(_hash_values(worker, version, exclusions.get(job), record, dropped_row_count))
     return fingerprints
+
+
+def _restore_records(fields: list[Any], job_count: int, byte_planes: bytes) -> list[Any]:
+    digests, planes = fields[RECORDS_INDEX], zlib.decompress(byte_planes)
+    size = len(digests) // job_count
+    fields[RECORDS_INDEX] = b"".join(
+        digests[index * size : (index + 1) * size] + planes[index::job_count][:-USAGE_BYTES]
+        for index in range(job_count)
+    )
+    return fields
 
 
 def fingerprint_manifest_row(row: dict[str, Any], outputs: Sequence[str]) -> str:
