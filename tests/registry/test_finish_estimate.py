@@ -58,8 +58,11 @@ class EstimateHarness:
             self.get_status(now)
         return self
 
-    def get_status(self, now, job_counts=None, stale_site=None, problems=()):
-        reports = {site: AgedReport(item, 5.0 * (site == stale_site)) for site, item in self.reports.items()}
+    def get_status(self, now, job_counts=None, stale_site=None, problems=(), age_s=0.0):
+        reports = {
+            site: AgedReport(item, 5.0 if site == stale_site else age_s)
+            for site, item in self.reports.items()
+        }
         status = build_status(self.ledger.machine.ledger, self.ledger.campaign, reports, LYRA, 0)
         status.remaining_job_counts = job_counts or status.remaining_job_counts
         status.add_problems(problems)
@@ -169,6 +172,22 @@ def test_bound_names_what_is_unknown(changes, problems, expected_limit):
     harness = EstimateHarness(capacity=replace(CAPACITY, **changes)).prove_fast_links()
     status = harness.get_status(0, problems=problems)
     assert (status.remaining_s, status.finish_limit) == (None, expected_limit)
+
+
+@pytest.mark.parametrize(
+    ("received_bytes", "backlog_bytes", "age_s"),
+    [(1_000, 100_000, 0), (1_000_000, 7_000_000, 10)],
+    ids=["partly received chunks", "old report"],
+)
+def test_bound_omits_a_backlog_that_may_have_arrived(received_bytes, backlog_bytes, age_s):
+    harness = build_last_job(published_bytes=2_000_000)
+    done_counts = {P0: 4, P1: 4, I0: 100, I1: 100, BORDER: 20}
+    harness.update_reports(NORTHMOOR, done_blocks=tuple((block, 1, n) for block, n in done_counts.items()))
+    for now in range(20):
+        counters = {"published_bytes": received_bytes * now, "backlog_bytes": backlog_bytes}
+        harness.update_reports(LYRA, WESTHAVEN, inbound_links={NORTHMOOR: counters})
+        harness.get_status(now)
+    assert harness.get_status(now + age_s, stale_site=NORTHMOOR, age_s=age_s).min_remaining_s == 0
 
 
 def test_stale_report_keeps_the_rate_of_a_saturated_link():

@@ -81,12 +81,13 @@ class FinishEstimator:
         critical_path_s = _compute_critical_path(status, job_counts, durations_s)
         jobs_s = max(full_speed_s, critical_path_s)
         least = self._links.compute_min_time(transfers, jobs_s)
+        bound_s = self._links.compute_lower_bound(transfers, jobs_s)
         if obstacle := self._find_obstacle(status, capacities, durations_s, transfers, now):
-            return FinishEstimate(least.seconds, obstacle, is_bound=True)
+            return FinishEstimate(bound_s, obstacle, is_bound=True)
         if is_link_limit := _exceeds_tolerance(least.seconds, jobs_s):
             seconds, limit = least
         elif not job_counts:  # They wait for the ledger, whose latency is not measured.
-            return FinishEstimate(least.seconds, "the last checkpoints", is_bound=True)
+            return FinishEstimate(bound_s, "the last checkpoints", is_bound=True)
         else:  # The time for which something else is the limit does not lower the utilization.
             self._previous = now, job_counts
             if previous:
@@ -98,7 +99,7 @@ class FinishEstimator:
         most = self._links.compute_max_time(transfers, jobs_s)
         if _exceeds_tolerance(most.seconds, seconds):
             limit = least.links if is_link_limit else f"the unmeasured rate of {most.links}"
-            return FinishEstimate(least.seconds, limit, is_bound=True)
+            return FinishEstimate(bound_s, limit, is_bound=True)
         return FinishEstimate(seconds, limit, is_bound=False)
 
     def _find_obstacle(

@@ -1,11 +1,12 @@
 """Bounds the rate of each link between sites, and so the time that a campaign's transfers need."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from skyledger.protocol.operator import Status
+from skyledger.protocol.store import CHUNK_BYTES
 from skyledger.registry.pending_transfers import PendingTransfers
 
 BYTES_PER_MBIT = 125_000
@@ -46,6 +47,8 @@ class _Link:
     burst_bytes_per_s: float = 0.0  # The highest rate of an interval that began without a backlog.
     backlog_rate: _Rate = field(default_factory=_Rate)  # Over the intervals that began with one.
     backlog_age_s: float = 0.0
+    report_age_s: float = 0.0  # Of the counters, when the latest status was recorded.
+    uncounted_bytes: int = 0  # Each store counts only whole chunks, so this much more may have arrived.
 
     @property
     def is_saturated(self) -> bool:
@@ -61,6 +64,14 @@ class _Link:
     @property
     def max_bytes_per_s(self) -> float:
         return min(self.backlog_rate.bytes_per_s if self.is_saturated else math.inf, self.cap_bytes_per_s)
+
+    def get_best_case(self) -> tuple[float, float]:
+        """Return the least backlog and the highest rate that the counters allow."""
+        rate, bytes_per_s = self.backlog_rate, self.cap_bytes_per_s
+        if self.is_saturated:
+            bytes_per_s = min((rate.byte_count + self.uncounted_bytes) / rate.seconds, bytes_per_s)
+        recent_bytes = bytes_per_s * self.report_age_s if self.report_age_s > 0 else 0.0
+        return max(0.0, self.backlog_bytes - self.uncounted_bytes - recent_bytes), bytes_per_s
 
     def record_sample(self, counters: Mapping[str, int], reported_at: float) -> None:
         if (interval_s := reported_at - self.sampled_at) < MIN_SAMPLE_INTERVAL_S:
@@ -96,37 +107,51 @@ class LinkRates:
                 if target != source and (site.store_count or site.stale):
                     link = links[target] = previous_links.get(source, {}).get(target) or _Link()
                     link.record_sample(site.inbound_links.get(source, {}), now - site.age_s)
+                    link.report_age_s = now - link.sampled_at
+                    link.uncounted_bytes = CHUNK_BYTES * site.store_count
                     link.is_stale = site.stale or sites[source].stale
                     link.cap_bytes_per_s = BYTES_PER_MBIT * site.link_mbit_s.get(source, math.inf)
 
+    def compute_lower_bound(self, transfers: PendingTransfers, jobs_s: float) -> float:
+        """Like `compute_min_time`, and allow for the counters' age and granularity."""
+        times = self._iterate_times(transfers, jobs_s, min, _Link.get_best_case)
+        return max((item.seconds for item in times), default=jobs_s)
+
     def compute_min_time(self, transfers: PendingTransfers, jobs_s: float) -> TransferTime:
         """Return the time for the fewest bytes at the highest possible rates, if the jobs take `jobs_s`."""
-        return max(self._iterate_times(transfers, jobs_s, is_max=False), default=TransferTime(jobs_s, ""))
+        times = self._iterate_times(
+            transfers, jobs_s, min, lambda link: (link.backlog_bytes, link.max_bytes_per_s)
+        )
+        return max(times, default=TransferTime(jobs_s, ""))
 
     def compute_max_time(self, transfers: PendingTransfers, jobs_s: float) -> TransferTime:
         """Return the time for the most bytes at the proven rates. Infinite if a needed link has none."""
-        return max(self._iterate_times(transfers, jobs_s, is_max=True), default=TransferTime(jobs_s, ""))
+        times = self._iterate_times(
+            transfers, jobs_s, max, lambda link: (link.backlog_bytes, link.min_bytes_per_s)
+        )
+        return max(times, default=TransferTime(jobs_s, ""))
 
     def _iterate_times(
-        self, transfers: PendingTransfers, jobs_s: float, *, is_max: bool
+        self,
+        transfers: PendingTransfers,
+        jobs_s: float,
+        select: Callable[[float, float], float],
+        get_backlog_and_rate: Callable[[_Link], tuple[float, float]],
     ) -> Iterator[TransferTime]:
         """Two counts bracket the bytes.
 
         One has the backlog, with frontiers that may become unnecessary, but no block that awaits its offer.
         The other has all unaccepted blocks, of which some have already crossed.
         """
-        select, future, unaccepted = (
-            max if is_max else min,
-            transfers.future_bytes,
-            transfers.unaccepted_bytes,
-        )
+        future, unaccepted = transfers.future_bytes, transfers.unaccepted_bytes
         for source, links in self._links.items():
             rates, queued_bytes = [], future[source, None]
             for target, link in links.items():
-                rates.append(link.min_bytes_per_s if is_max else link.max_bytes_per_s)
-                size = link.backlog_bytes + future[source, target]
+                backlog_bytes, bytes_per_s = get_backlog_and_rate(link)
+                rates.append(bytes_per_s)
+                size = backlog_bytes + future[source, target]
                 queued_bytes += size
-                size = select(size, unaccepted[source, target] + (0 if is_max else unaccepted[source, None]))
+                size = select(size, unaccepted[source, target])  # Other second copies can change links.
                 yield TransferTime(_divide_bytes(size, rates[-1]), f"the link from {source} to {target}")
             if rates:
                 size = select(queued_bytes, sum(unaccepted[source, target] for target in (None, *links)))
