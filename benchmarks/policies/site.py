@@ -65,7 +65,8 @@ class Site:
         self.report = self._build_report()
         live_sites = {name: site for name, site in self._model.sites.items() if site.is_connected}
         for name, site in live_sites.items():
-            self._planner.record_traffic(name, site.report.sum_received_bytes(self.name), now)
+            backlog_bytes = site.report.inbound_links.get(self.name, {}).get("backlog_bytes", 0)
+            self._planner.record_traffic(name, site.report.sum_received_bytes(self.name), now, backlog_bytes)
         self._planner.set_fenced_sites(self._machine.ledger.site_modes.all_fenced)
         peers = [name for name in live_sites if name != self.name]
         for handoff in self._planner.start_handoffs(peers, now, self.slots.scheduler.queue.ranks):

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from skyledger.plan.graph import BlockGraph
 from skyledger.plan.partition import assign_blocks
-from skyledger.protocol.sites import Capacity, SiteReport
+from skyledger.protocol.sites import Capacity, CopyBacklog, JobBytes, SiteReport
 from skyledger.registry.scheduling.balancing import Balancer
 from skyledger.registry.scheduling.link_rate import LinkRateEstimator
 from skyledger.registry.scheduling.rebalancing import Rebalancer
@@ -224,3 +224,29 @@ def test_parts_move_without_their_shard_as_far_as_the_link_allows(
     job_bytes, link_bytes_per_s, expected_count
 ):
     assert len(plan_part_moves(job_bytes, link_bytes_per_s)) == expected_count
+
+
+FAST_LINKS = CopyBacklog(0, 0, 1e6, is_saturated=False)
+FULL_LINKS = CopyBacklog(10**6, 10**6, 1e4, is_saturated=True)
+
+
+@pytest.mark.parametrize(
+    ("own_links", "other_links", "lyra_slot_count", "has_recipient"),
+    [
+        (FULL_LINKS, FAST_LINKS, 40, True),
+        (FULL_LINKS._replace(deferred_bytes=0), FAST_LINKS, 40, False),
+        (FULL_LINKS, CopyBacklog(), 40, False),  # Unmeasured links count as no faster.
+        (FAST_LINKS, FAST_LINKS, 20, True),
+        (FAST_LINKS, FULL_LINKS, 20, False),
+    ],
+)
+def test_work_moves_only_to_links_that_carry_its_outputs_sooner(
+    own_links, other_links, lyra_slot_count, has_recipient
+):
+    site, reports = build_site_reports(lyra=lyra_slot_count, westhaven=40)
+    for name, links in ((LYRA, own_links), (WESTHAVEN, other_links)):
+        sizes = {"patch": JobBytes(10**6, 0)}
+        capacity = replace(reports[name].capacity, copy_backlog=links, job_bytes=sizes)
+        reports[name] = replace(reports[name], capacity=capacity)
+    rebalancer = Rebalancer(site.campaign, reports, site.campaign.ledger.phases[0])
+    assert bool(rebalancer.find_recipient()) == has_recipient

@@ -27,6 +27,15 @@ class JobBytes(NamedTuple):
     input: float
 
 
+class CopyBacklog(NamedTuple):
+    """The second copies of a site's sealed blocks that wait for its links."""
+
+    queued_bytes: int = 0  # Offered, and not yet received.
+    deferred_bytes: int = 0  # Not yet offered.
+    bytes_per_s: float = 0.0  # Of all its links together.
+    is_saturated: bool = False  # Unless each link is, they may be faster.
+
+
 class Capacity(Message, frozen=True):
     worker_count: int = 0
     slot_count: int = 0
@@ -51,6 +60,7 @@ class Capacity(Message, frozen=True):
     # With several open campaigns, `slot_count` is what this one would get if it had enough jobs (R26).
     other_slot_count: int = 0
     busy_slot_count: int = 0  # The slots that have a job of this campaign.
+    copy_backlog: CopyBacklog = CopyBacklog()
 
     def can_hold(self, demand: Resources) -> bool:
         return any(size.can_hold(demand) for size in self.worker_sizes)

@@ -9,6 +9,7 @@ A block that is *stuck* even then leaves the target, with the groups that read i
 """
 
 import itertools
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -18,8 +19,9 @@ from skyledger.ledger.rules import select_acceptable_blocks
 from skyledger.plan.phases import BlockGroup
 from skyledger.protocol.files import Seal
 from skyledger.protocol.ledger import CheckpointBlock, Receipt
-from skyledger.protocol.sites import Offer
+from skyledger.protocol.sites import CopyBacklog, Offer
 from skyledger.registry.campaign import SiteCampaign
+from skyledger.registry.copy_routing import HANDOFF_LATENCY_S, CopyRouter
 from skyledger.registry.frontier import (
     find_frontier,
     list_sealed_groups,
@@ -37,6 +39,7 @@ STUCK_AFTER_S = IDLE_TIMEOUT_S + MIN_OVERDUE_AGE_S  # The hedge has had time to 
 NEGLIGIBLE_BORDER_RATIO = 0.05  # To the bytes that must cross a link.
 MAX_TARGET_BLOCKS = 8192  # A checkpoint is one ledger entry, of at most about twice as many blocks.
 REVIEW_INTERVAL_S = 0.4  # Between the scans of all open handoffs.
+MAX_REROUTED_BLOCKS = 256  # The deferred blocks that one review routes again.
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,6 +57,8 @@ class CheckpointPlanner:
         self.low_space_sites: set[str] = set()
         self._fenced_sites: frozenset[str] = frozenset()
         self._links = {site: OutboundLink(store_count) for site, store_count in store_counts.items()}
+        self._router = CopyRouter(store_counts)
+        self._deferred_blocks: dict[int, int] = {}  # With the size of each offer, the oldest first.
         self._handoffs: dict[Offer, list[Handoff]] = {}  # The oldest first, and at most one for each site.
         self._seals: dict[int, Seal] = {}  # `campaign.seals`, as of the last call.
         self._accepted_blocks = campaign.ledger.accepted_blocks.copy()  # As of the last call.
@@ -79,8 +84,11 @@ class CheckpointPlanner:
         if sites != self._sites:  # A block is exported only to a site that is live.
             self._sites = sites
             self._mark_dirty(self._seals)
-        if now - self._reviewed_at >= REVIEW_INTERVAL_S:
+        if is_review := now - self._reviewed_at >= REVIEW_INTERVAL_S:
             self._review_handoffs(now)
+            self._router.clear_deferred_bytes()
+            oldest_blocks = itertools.islice(self._deferred_blocks, MAX_REROUTED_BLOCKS)
+            self._dirty_blocks = dict.fromkeys(oldest_blocks) | self._dirty_blocks
         self._update_target(ranks or {}, now)
         started: list[Handoff] = []
         for block in list(self._dirty_blocks):
@@ -90,9 +98,17 @@ class CheckpointPlanner:
             for offer, receivers in offers:
                 if self._needs_handoff(offer):
                     started += self._start_handoff(offer, sites, now, receivers)
-            if not any(self._needs_handoff(offer) for offer, _ in offers):
+            waiting = [offer for offer, _ in offers if self._needs_handoff(offer)]
+            if all(offer.with_inputs for offer in waiting):
+                self._deferred_blocks.pop(block, None)
+            if not any(offer.with_inputs or block not in self._deferred_blocks for offer in waiting):
                 del self._dirty_blocks[block]
+        if is_review and self._router.has_saturated_link(sites, now):
+            started += self._hedge_slow_handoffs(sites, now)
         return started
+
+    def describe_backlog(self, now: float) -> CopyBacklog:
+        return self._router.describe_backlog(self._sites, sum(self._deferred_blocks.values()), now)
 
     def set_fenced_sites(self, sites: frozenset[str]) -> None:
         """R6: the ledger refuses the receipts of `sites`, so their blocks are offered again."""
@@ -104,9 +120,12 @@ class CheckpointPlanner:
             }
             self._mark_dirty(self._seals)
 
-    def record_traffic(self, site: str, received_bytes: int, reported_at: float) -> None:
-        """Record the total that the stores of `site` report to have received from this site."""
+    def record_traffic(
+        self, site: str, received_bytes: int, reported_at: float, backlog_bytes: int = 0
+    ) -> None:
+        """Record what the stores of `site` report to have received from this site, and to be fetching."""
         self._links[site].record_traffic(received_bytes, reported_at)
+        self._router.record_traffic(site, received_bytes, backlog_bytes, reported_at)
 
     def finish_handoff(self, handoff: Handoff, receipt: Receipt, now: float) -> None:
         self._remove_handoff(handoff)
@@ -185,6 +204,7 @@ class CheckpointPlanner:
             if self._seals.get(block) != seals.get(block):
                 for table in (self._seals, self._receipts, self._failures, self._dirty_blocks):
                     table.pop(block, None)
+                self._deferred_blocks.pop(block, None)
                 if block in seals:
                     self._seals[block] = seal = seals[block]
                     if ledger.spec.required_site_count == 1:  # R25.5
@@ -314,7 +334,7 @@ class CheckpointPlanner:
         self, offer: Offer, sites: Sequence[str], now: float, receivers: Sequence[str]
     ) -> list[Handoff]:
         """Return a handoff of `offer` to one of `sites`, if a link has capacity for it."""
-        is_windowed = offer.with_inputs and not receivers
+        is_windowed, is_movable = offer.with_inputs and not receivers, False
         if handoffs := self._handoffs.get(offer):
             site, is_windowed = self._choose_other_site(sites, handoffs[0].site), True
         else:
@@ -322,25 +342,46 @@ class CheckpointPlanner:
             if failure and failure.failed_at - failure.started_at > MIN_OVERDUE_AGE_S:
                 # Any receipt gets the block accepted, and a reader's site then fetches it by itself.
                 receivers = [site for site in sites if site != failure.site]
-            site = self._choose_first_site(offer, receivers or sites)
+            is_movable = not offer.with_inputs and len(receivers or sites) > 1
+            if (site := self._choose_first_site(offer, receivers or sites, now)) is None:
+                self._deferred_blocks[offer.seal.manifest.block] = offer.size
+                return []
             link = self._links[site]
             if link.overdue_bytes and not link.has_capacity(now, is_windowed=is_windowed):
                 # Overdue handoffs may never release their capacity.
                 site, is_windowed = self._choose_other_site(sites, site), True
         if site is None or not self._links[site].has_capacity(now, is_windowed=is_windowed):
             return []
-        handoff = Handoff(offer, site, is_windowed, now)
-        self._handoffs.setdefault(offer, []).append(handoff)
-        self._links[site].add_handoff(handoff)
-        return [handoff]
+        return [self._add_handoff(Handoff(offer, site, is_windowed, now, is_movable=is_movable))]
 
-    def _choose_first_site(self, offer: Offer, sites: Sequence[str]) -> str:
-        """Prefer a site that has the manifest or is fetching it, and otherwise the least loaded."""
+    def _hedge_slow_handoffs(self, sites: Sequence[str], now: float) -> list[Handoff]:
+        """Start with the newest, whose transfers a slow link has not begun."""
+        started, later_bytes = [], Counter[str]()
+        roomy_sites = [site for site in sites if site not in self.low_space_sites]
+        for handoffs in reversed(list(self._handoffs.values())):
+            if (offer := (first := handoffs[0]).offer).with_inputs:
+                continue
+            is_single = first.is_movable and len(handoffs) == 1 and self._lacks_receipt(offer)
+            if is_single and now - first.started_at > HANDOFF_LATENCY_S:
+                site = self._router.choose_hedge_site(first, later_bytes[first.site], roomy_sites, now)
+                if site and self._links[site].has_capacity(now, is_windowed=False):
+                    started.append(self._add_handoff(Handoff(offer, site, False, now)))
+            later_bytes[first.site] += offer.size
+        return started
+
+    def _choose_first_site(self, offer: Offer, sites: Sequence[str], now: float) -> str | None:
+        """Prefer a site that has the manifest or is fetching it, and otherwise the least loaded.
+
+        Return None to defer the offer.
+        """
         handoffs = self._handoffs.get(Offer(offer.seal, not offer.with_inputs))
         partner = self._receipts.get(offer.seal.manifest.block) or (handoffs[-1] if handoffs else None)
         if partner and partner.site in sites:
             return partner.site
-        return min(sites, key=lambda site: (site in self.low_space_sites, self._links[site].offered_bytes))
+        sites = [site for site in sites if site not in self.low_space_sites] or sites
+        if not offer.with_inputs and len(sites) > 1 and self._router.has_saturated_link(sites, now):
+            return self._router.route_copy(offer.size, sites, now)
+        return min(sites, key=lambda site: self._links[site].offered_bytes)
 
     def _choose_other_site(self, sites: Sequence[str], excluded_site: str) -> str | None:
         def get_rank(site: str) -> tuple[int, bool, int]:
@@ -352,8 +393,15 @@ class CheckpointPlanner:
 
         return min((site for site in sites if site != excluded_site), key=get_rank, default=None)
 
+    def _add_handoff(self, handoff: Handoff) -> Handoff:
+        self._handoffs.setdefault(handoff.offer, []).append(handoff)
+        self._links[handoff.site].add_handoff(handoff)
+        self._router.add_handoff(handoff)
+        return handoff
+
     def _remove_handoff(self, handoff: Handoff) -> None:
         self._handoffs[handoff.offer].remove(handoff)
         if not self._handoffs[handoff.offer]:
             del self._handoffs[handoff.offer]
         self._links[handoff.site].remove_handoff(handoff)
+        self._router.remove_handoff(handoff)

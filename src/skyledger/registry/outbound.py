@@ -25,6 +25,7 @@ class Handoff:
     initial_delivered_bytes: int = 0  # The link's total at `started_at`.
     peak_backlog_bytes: int = 0  # The link's largest backlog since `started_at`, without overdue handoffs.
     is_overdue: bool = False
+    is_movable: bool = False  # A second copy that another site could take instead.
 
 
 class OutboundLink:

@@ -19,7 +19,8 @@ LinkBytes = defaultdict[tuple[str, str | None], float]
 class PendingTransfers:
     """Omits frontiers, which shrink on a slow link, and count once they are in its backlog."""
 
-    future_bytes: LinkBytes = field(default_factory=lambda: defaultdict(float))  # Of jobs that are not done.
+    # Of jobs that are not done, and of deferred offers.
+    future_bytes: LinkBytes = field(default_factory=lambda: defaultdict(float))
     # Of all unaccepted jobs. Some of these have already been sent.
     unaccepted_bytes: LinkBytes = field(default_factory=lambda: defaultdict(float))
     # By source site: the second copy of a mean block, which cannot overlap the last jobs.
@@ -48,6 +49,9 @@ class TransferCounter:
             for site, counts in done_counts.items():
                 if blocks := ledger.unaccepted_blocks[site] & stage_blocks:
                     self._add_blocks(transfers, site, stage, blocks, counts, sizes)
+        for site, report in reports.items():
+            if report.campaign == ledger.name:
+                transfers.future_bytes[site, None] += report.capacity.copy_backlog.deferred_bytes
         return transfers
 
     def _add_blocks(

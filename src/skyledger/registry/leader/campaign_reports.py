@@ -123,6 +123,7 @@ class CampaignReporter:
             has_low_space=scheduler.queue.space.is_low,
             awaits_space=scheduler.queue.find_shard_awaited_for_space() is not None,
             job_bytes=scheduler.queue.space.estimate_job_bytes(),
+            copy_backlog=self._checkpointer.describe_backlog(),
             other_slot_count=leases.total_slot_count - leases.slot_count,
             busy_slot_count=leases.slot_count - leases.idle_slot_count
             if leases.slot_limit is None

@@ -6,7 +6,7 @@ import math
 
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import AddHolder, Checkpoint, Receipt, SiteRecord
-from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S, PendingBlock
+from skyledger.protocol.sites import OFFER_BLOCK, OFFER_HOLD_S, CopyBacklog, PendingBlock
 from skyledger.protocol.storage import Availability
 from skyledger.registry.campaign import SiteCampaign
 from skyledger.registry.checkpoints import CheckpointPlanner
@@ -75,6 +75,9 @@ class Checkpointer:
             return None
         return PendingBlock(block, self.describe_sealed_block(campaign, block))
 
+    def describe_backlog(self) -> CopyBacklog:
+        return self._planner.describe_backlog(get_time()) if self._planner else CopyBacklog()
+
     def describe_sealed_block(self, campaign: SiteCampaign, block: int) -> str:
         """Return what the acceptance of `block` waits for."""
         if not self._link.is_fresh:
@@ -116,7 +119,8 @@ class Checkpointer:
             }
             for site, aged in reports.items():
                 received_bytes = aged.report.sum_received_bytes(self._context.site)
-                planner.record_traffic(site, received_bytes, get_time() - aged.age_s)
+                backlog_bytes = aged.report.inbound_links.get(self._context.site, {}).get("backlog_bytes", 0)
+                planner.record_traffic(site, received_bytes, get_time() - aged.age_s, backlog_bytes)
             scheduler = self._dispatcher.scheduler
             ranks = scheduler.queue.ranks if scheduler else {}
             if scheduler and scheduler.queue.find_shard_awaited_for_space() is not None:

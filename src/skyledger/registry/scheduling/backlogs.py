@@ -29,6 +29,14 @@ class Backlog:
         return self.work / self.work_per_s if self.work_per_s else float("inf")
 
 
+def _combine_limits(by_slots: Backlog, by_links: Backlog) -> Backlog:
+    """Take the later finish and the lower rate, so that a move overloads neither the slots nor the links."""
+    if not by_slots.work_per_s:
+        return by_slots
+    work_per_s = min(by_slots.work_per_s, by_links.work_per_s)
+    return Backlog(max(by_slots.duration_s, by_links.duration_s) * work_per_s, work_per_s)
+
+
 class PhaseBacklogs:
     """Phases are compared separately, because a site that reaches a barrier early has to wait there."""
 
@@ -62,6 +70,19 @@ class PhaseBacklogs:
         longest_job_s = unit_s * max(self._job_work.values())
         self.horizon_s = max(MIN_HORIZON_S, HORIZON_JOB_COUNT * longest_job_s)
 
+    def apply_link_limits(self, reports: Mapping[str, SiteReport], site: str) -> None:
+        """Let each site finish only once its second copies have left, if that is later."""
+        own_links = reports[site].capacity.copy_backlog
+        is_limited = own_links.is_saturated and own_links.deferred_bytes > 0
+        for name, report in reports.items():
+            links = report.capacity.copy_backlog
+            if is_limited or (links.is_saturated and name != site):
+                # Links that have yet to saturate would otherwise attract work that they cannot carry either.
+                bytes_per_s = max(links.bytes_per_s, 0.0 if links.is_saturated else own_links.bytes_per_s)
+                if by_links := self._estimate_link_backlog(report, bytes_per_s):
+                    self.measured[name] = _combine_limits(self.measured[name], by_links)
+                    self.planned[name] = _combine_limits(self.planned[name], by_links)
+
     def measure_work(self, blocks: Iterable[int]) -> float:
         graph = self._graph
         return sum(graph.job_counts[block] * self._job_work[graph.get_stage_name(block)] for block in blocks)
@@ -88,6 +109,24 @@ class PhaseBacklogs:
                 selected.append(block)
                 quota -= work
         return selected
+
+    def _estimate_link_backlog(self, report: SiteReport, bytes_per_s: float) -> Backlog | None:
+        """Return the work whose published outputs have yet to leave the site, or None if it has none."""
+        backlog, job_counts = report.capacity.copy_backlog, self._graph.stage_job_counts
+        measured_sizes = report.capacity.job_bytes
+        sizes = {
+            stage: measured_sizes[stage].published for stage in self._job_work if stage in measured_sizes
+        }
+        if not (phase_bytes := sum(job_counts[stage] * size for stage, size in sizes.items())):
+            return None
+        totals = self._ledger.totals[report.site]
+        byte_count = sum(totals.count_unaccepted_jobs(stage) * size for stage, size in sizes.items())
+        for block, job_count in self._ledger.iterate_done_blocks(report):
+            if job_count == self._graph.job_counts[block]:  # `backlog` has what remains of it.
+                byte_count -= job_count * sizes.get(self._graph.get_stage_name(block), 0.0)
+        byte_count += backlog.queued_bytes + backlog.deferred_bytes
+        work_per_byte = sum(job_counts[stage] * work for stage, work in self._job_work.items()) / phase_bytes
+        return Backlog(byte_count * work_per_byte, bytes_per_s * work_per_byte)
 
     def _estimate_backlog(self, report: SiteReport) -> Backlog:
         totals, capacity = self._ledger.totals[report.site], report.capacity

@@ -71,6 +71,7 @@ class Rebalancer:
         self._reports = reports
         self._phase = phase
         self._backlogs = PhaseBacklogs(campaign.ledger, phase, reports, campaign.site)
+        self._backlogs.apply_link_limits(reports, campaign.site)
         self._own = self._backlogs.measured[campaign.site]
         is_steady = all(report.capacity.speed_factor == 1 for report in reports.values())
         self._ratio = IMBALANCE_RATIO if is_steady else UNSTEADY_IMBALANCE_RATIO
