@@ -29,13 +29,15 @@ from tests.simulation.test_successors import (
 def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
     monkeypatch: pytest.MonkeyPatch, keeps_intermediates: bool
 ) -> None:
-    read_ranges, failed_blocks = ColumnFetcher._read_ranges, set()
+    read_requests, failed_blocks = ColumnFetcher._read_metered, set()
 
-    async def fail_first_read(fetcher: ColumnFetcher, block: int, ranges: list) -> list:
-        if block not in failed_blocks:
-            failed_blocks.add(block)
-            raise UnreadableInputError(block, "the connection was reset")
-        return await read_ranges(fetcher, block, ranges)
+    async def fail_first_read(fetcher: ColumnFetcher, requests: list) -> list:
+        files = {request.file for request in requests}
+        rows = zip(fetcher.blocks.tolist(), fetcher.locations.pack_index.tolist(), strict=True)
+        if blocks := {block for block, index in rows if fetcher.packs[index] in files} - failed_blocks:
+            failed_blocks.update(blocks)
+            raise UnreadableInputError(min(blocks), "the connection was reset")
+        return await read_requests(fetcher, requests)
 
     @simulate_cluster(**FAST | {"store_count": 3})
     async def run_script(cluster: SimulatedCluster) -> None:
@@ -48,7 +50,7 @@ def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
         for host in hosts[1:]:
             host.kill()
             host.start()
-        monkeypatch.setattr(ColumnFetcher, "_read_ranges", fail_first_read)
+        monkeypatch.setattr(ColumnFetcher, "_read_metered", fail_first_read)
         plan = build_variant_plan(cluster, patch_code="b")
         policy = replace(cluster.settings.policy, keep_intermediates=keeps_intermediates)
         if keeps_intermediates:  # The jobs whose outputs are lost run again, which a dry run cannot know.
@@ -62,6 +64,7 @@ def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
             assert jobs == list_patch_inputs(plan).keys()
 
     run_script()
+    assert failed_blocks
 
 
 @pytest.mark.slow
