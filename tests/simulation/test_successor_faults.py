@@ -56,6 +56,7 @@ def test_absent_unread_outputs_do_not_block_readers_while_a_store_is_down(
         if keeps_intermediates:  # The jobs whose outputs are lost run again, which a dry run cannot know.
             await submit_plan(cluster, "b", plan, reuse_from="a", policy=policy)
             await cluster.wait_for_acceptance()
+            await cluster.operators[LYRA].confirm_ledger()  # Its copy may lack the last checkpoint.
             assert (await cluster.operators[LYRA].get_status("b")).accepted_job_count == sum(
                 plan.graph.job_counts
             )
