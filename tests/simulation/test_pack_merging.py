@@ -12,6 +12,7 @@ from skyledger.store.cleanup import SWEEP_INTERVAL_S
 from tests.simulation.cluster import run_cluster
 from tests.simulation.settings import LYRA, ONLY_LYRA, Settings
 from tests.simulation.successors import build_variant_plan, submit_plan
+from tests.simulation.test_store_space import IMAGE_BYTES, LimitedDisks
 
 pytestmark = pytest.mark.slow
 
@@ -24,7 +25,7 @@ def run_with_one_slot_workers(script, **options):
             cluster.add_worker(LYRA, 1)
         await script(cluster)
 
-    options |= {"worker_count": 0, "min_small_pack_count": 2, "pipeline": {"job_seconds": 2.0}}
+    options = {"worker_count": 0, "min_small_pack_count": 2, "pipeline": {"job_seconds": 2.0}} | options
     run_cluster(run_script, Settings(shares=ONLY_LYRA, **options))
 
 
@@ -92,3 +93,20 @@ def test_block_is_sealed_with_its_original_packs_if_the_merged_one_cannot_be_sto
         assert len(packs) > count_kinds_of_blocks(packs)
 
     run_with_one_slot_workers(run_script)
+
+
+def test_merging_takes_little_of_the_space_of_stores_that_the_results_nearly_fill():
+    def record_merged_packs(event):
+        if event.method is PUT_PIECES and "store" in event.source and event.source.startswith(LYRA):
+            merged_packs.update(piece.file for piece in event.request if piece.file.kind in PACK_KINDS)
+
+    async def run_script(cluster):
+        LimitedDisks(cluster, LYRA, capacity_bytes)
+        await asyncio.sleep(2)  # The stores report their free space.
+        cluster.fabric.observers.append(record_merged_packs)
+        await cluster.submit_campaign()
+        await cluster.wait_for_acceptance()
+
+    capacity_bytes, merged_packs = 1_500_000, set()  # Each store receives about 1.3 MB.
+    run_with_one_slot_workers(run_script, pipeline={"job_seconds": 2.0, "image_bytes": IMAGE_BYTES})
+    assert sum(pack.size for pack in merged_packs) < capacity_bytes / 5

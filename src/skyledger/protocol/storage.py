@@ -72,6 +72,7 @@ class SealRequest(Message, frozen=True):
     registry_nodes: list[str]  # The nodes from which to read the completions, in order of preference.
     ring_position: int | None = None  # Where to store the manifest.
     exclusions: list[tuple[bytes, str]] = []  # Operators' requests: a serialized `BitMap` and its reason.
+    max_merged_bytes: float = math.inf  # A block with more bytes in small packs keeps those packs.
 
 
 class RowsRequest(Message, frozen=True):

@@ -60,7 +60,8 @@ class BlockSealer:
 
         A failure keeps the originals in the manifest, so merging never delays the detection of a loss.
         """
-        if not group_small_packs([pack for item in completions for pack in item.packs], request.job_count):
+        groups = group_small_packs([pack for item in completions for pack in item.packs], request.job_count)
+        if not groups or sum(pack.size for group in groups for pack in group) > request.max_merged_bytes:
             return None
         async with self._build_slots:
             rows = await asyncio.to_thread(merge_completions, request, completions)

@@ -57,6 +57,7 @@ class LeaderContext:
         self._batch_lock = asyncio.Lock()
         self._turn_item_count = 0
         self.commit_interval_s = 0.0  # See `Pace`.
+        self.max_merged_bytes = 0.0  # See `SealRequest`. It is 0 until the stores' free space is known.
         self._term_timeouts: dict[asyncio.Timeout, None] = {}
         self.errors = ErrorReporter(self.node)
         self.rejections = RejectionTracker(self.node)

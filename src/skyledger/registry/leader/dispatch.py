@@ -21,6 +21,7 @@ from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
 from skyledger.registry.scheduling.pacing import Pace
 from skyledger.registry.scheduling.scheduler import Scheduler
 from skyledger.registry.scheduling.sessions import Session
+from skyledger.registry.scheduling.space import compute_max_merged_bytes
 from skyledger.system.clock import get_time, wait_for_event
 from skyledger.system.events import EventSource
 
@@ -198,14 +199,16 @@ class Dispatcher:
         self._has_stores = self._stores.can_store_packs()
         self._down_stores = tuple(self._stores.list_down_stores()[:MAX_DOWN_STORES])
         if self._restart_at is None or get_time() >= self._restart_at:
-            self._restart_at = None
+            self._restart_at, free_bytes = None, self._stores.compute_free_bytes()
             with self._run_step():
                 self._machine.follow_campaigns()
                 self._machine.handle_tick(
-                    get_time(),
-                    can_checkpoint=self._link.is_fresh,
-                    free_bytes=self._stores.compute_free_bytes(),
+                    get_time(), can_checkpoint=self._link.is_fresh, free_bytes=free_bytes
                 )
+            budgets = (campaign.scheduler.queue.space for campaign in self._machine.campaigns.values())
+            self._context.max_merged_bytes = (
+                compute_max_merged_bytes(budgets, free_bytes) if self._has_stores else 0.0
+            )
             self._context.commit_interval_s = self.pace.commit_interval_s
             changes = (WorkerChange(name, False) for name in self._machine.list_departed_front_ends())
             await asyncio.gather(*map(self._context.commit_entry, changes))

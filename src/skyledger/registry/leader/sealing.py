@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections import Counter
 
+from msgspec.structs import replace
+
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import ErrorCode, RpcError
 from skyledger.protocol.ledger import Reassign
@@ -94,7 +96,8 @@ class Sealer:
         self._followers = self._followers[1:] + self._followers[:1]
         file_counts = Counter(node for rows in campaign.progress[block].spooled_rows for node in rows.holders)
         nodes = [*sorted(self._followers, key=lambda node: -file_counts[node]), self._context.node]
-        return build_seal_request(campaign, block, nodes, ring_position)
+        request = build_seal_request(campaign, block, nodes, ring_position)
+        return replace(request, max_merged_bytes=self._context.max_merged_bytes)
 
 
 def build_seal_request(

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from pyroaring import BitMap
 
@@ -16,6 +16,9 @@ CONNECTED_RESERVE_RATIO = 1.0
 CUT_OFF_RESERVE_RATIO = 0.2  # Such a site keeps working (P3).
 LOW_SPACE_RATIO = 2 * CONNECTED_RESERVE_RATIO
 CUT_OFF_AFTER_S = 30.0  # Without a ledger quorum. A failover or a saturated link must not spend the reserve.
+# A merged pack takes its originals' space again until their acceptance, and the shard's further jobs need
+# space too. Packs are merged while the free space is this many times the unaccepted bytes, and the block's.
+MERGE_SPACE_RATIO = 10
 UNMEASURED_TICK_COUNT = 8  # The stores' free space may not reflect the completions of so many ticks.
 
 
@@ -52,7 +55,7 @@ class SpaceBudget:
     @property
     def is_low(self) -> bool:
         """Whether the site is near its reserve, so that other sites' copies should go elsewhere."""
-        return self._free_bytes < LOW_SPACE_RATIO * self._estimate_unaccepted_bytes()
+        return self._free_bytes < LOW_SPACE_RATIO * self.estimate_unaccepted_bytes()
 
     def estimate_job_bytes(self) -> dict[str, JobBytes]:
         """Return the sizes for each stage that has a result."""
@@ -87,14 +90,14 @@ class SpaceBudget:
     def has_space(self, job_counts: Mapping[str, int]) -> bool:
         """Return whether the reserve remains after the results of that many further jobs, by stage."""
         pending_bytes = self.estimate_bytes(job_counts) + sum(self._recent_bytes)
-        reserved_bytes = self._reserve_ratio * (self._estimate_unaccepted_bytes() + pending_bytes)
+        reserved_bytes = self._reserve_ratio * (self.estimate_unaccepted_bytes() + pending_bytes)
         return self._free_bytes - pending_bytes >= reserved_bytes
 
     def estimate_reserved_bytes(self) -> float:
         """Return the free space that other campaigns must leave for this one's acceptance."""
-        return self._reserve_ratio * self._estimate_unaccepted_bytes()
+        return self._reserve_ratio * self.estimate_unaccepted_bytes()
 
-    def _estimate_unaccepted_bytes(self) -> float:
+    def estimate_unaccepted_bytes(self) -> float:
         return self.estimate_bytes(self._campaign.sealed_job_counts + self._unsealed_counts)
 
     def estimate_bytes(self, job_counts: Mapping[str, int]) -> float:
@@ -103,3 +106,9 @@ class SpaceBudget:
             count * (self._byte_counts[stage].total() / max(1, self._job_counts[stage]))
             for stage, count in job_counts.items()
         )
+
+
+def compute_max_merged_bytes(budgets: Iterable[SpaceBudget], free_bytes: float) -> float:
+    """Return the bytes of small packs that one block may merge, at a site with these campaigns' `budgets`."""
+    limit = free_bytes / MERGE_SPACE_RATIO
+    return limit if sum(budget.estimate_unaccepted_bytes() for budget in budgets) <= limit else 0.0
