@@ -21,11 +21,21 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
 
 @pytest.mark.timeout(1200)
-@pytest.mark.xfail(raises=AssertionError, reason="2.18: most schedules lose a quarter of the jobs or more")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="2.18: about one schedule in six finishes a little too few jobs"
+)
 def test_saturated_stores_keep_their_throughput_at_a_twentieth_of_their_sizing():
     slowdown = 400  # With 100 workers for each store, that is 40,000 workers for each core.
     expected_job_count = measure_overload(Bottleneck.STORES, 9, slowdown)["done"]
     assert measure_overload(Bottleneck.STORES, 300, slowdown)["done"] >= 0.9 * expected_job_count
+
+
+@pytest.mark.timeout(1200)
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="2.18: handshakes after timeouts take all time")
+def test_stores_that_suddenly_need_over_a_second_for_a_handshake_keep_working():
+    slowdown = 800  # With 50 workers for each store, that is 40,000 workers for each core.
+    expected_job_count = measure_overload(Bottleneck.STORES, 9, slowdown)["done"]
+    assert measure_overload(Bottleneck.STORES, 150, slowdown)["done"] > expected_job_count / 2
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="2.19: the disks fill before a heartbeat reports their size")

@@ -5,9 +5,17 @@ import time
 
 import pytest
 
-from skyledger.net.liveness import CONGESTION_FACTOR, DECAY_TICKS, SILENCE_TICKS, TICK_S, PathHealth
+from skyledger.net.liveness import (
+    CONGESTION_FACTOR,
+    DECAY_TICKS,
+    SATURATION_FACTOR,
+    SILENCE_TICKS,
+    TICK_S,
+    PathHealth,
+)
 from skyledger.net.rpc import ErrorCode
 from tests.net.harness import NOTIFY, SILENCE_TIMEOUT_S, WAIT, expect_error, run_on_loop, wait_until
+from tests.store.harness import simulate_test
 
 
 @pytest.mark.parametrize("direction", [("a", "b"), ("b", "a")])
@@ -141,3 +149,12 @@ def test_input_on_another_lane_extends_the_timeout_by_a_bounded_factor():
     health.received_at = 10
     assert not health.has_timed_out(10, SILENCE_TICKS, is_handshake=False)
     assert health.has_timed_out(10, CONGESTION_FACTOR * SILENCE_TICKS, is_handshake=False)
+
+
+@simulate_test
+async def test_saturation_lengthens_ticks_until_a_plain_pong_or_its_expiry():
+    health = PathHealth(get_timeout_factor=lambda: 2.0)
+    for is_saturated, delay_s, factor in ((True, 1, SATURATION_FACTOR), (False, 1, 1), (True, 31, 1)):
+        health.set_saturation(is_saturated)
+        await asyncio.sleep(delay_s)
+        assert health.tick_s == 2 * factor * TICK_S

@@ -64,9 +64,11 @@ def test_leader_that_applies_entries_slowly_is_not_deposed():
 
 @pytest.mark.slow
 def test_saturated_stores_keep_their_throughput_with_more_workers():
-    slowdown = 400  # At 800, a store's work that does not depend on workers needs more than its core.
+    slowdown = 400
     expected_job_count = measure_overload(Bottleneck.STORES, 9, slowdown)["done"]
-    assert measure_overload(Bottleneck.STORES, 150, slowdown)["done"] > expected_job_count / 2 > 0
+    job_count = measure_overload(Bottleneck.STORES, 150, slowdown)["done"]
+    assert job_count > expected_job_count / 2 > 0
+    assert job_count > expected_job_count  # Nine workers leave the stores some capacity.
 
 
 @pytest.mark.slow

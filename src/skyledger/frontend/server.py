@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
+from collections.abc import Callable
 from functools import partial
 from random import Random
 
@@ -35,13 +36,21 @@ EXPIRY_INTERVAL_S = 0.25
 
 async def run_front_end(store: str, cluster: ClusterConfig, network: Network, random: Random) -> None:
     leader = LeaderClient(network, cluster.list_nodes(network.identity.site, Role.REGISTRY))
-    await FrontEnd(store, network, leader, random).run()
+    await FrontEnd(store, network, leader, random, network.measure_input_delay).run()
 
 
 class FrontEnd:
-    def __init__(self, store: str, network: Network, leader: LeaderClient, random: Random) -> None:
+    def __init__(
+        self,
+        store: str,
+        network: Network,
+        leader: LeaderClient,
+        random: Random,
+        measure_input_delay: Callable[[], float] = lambda: 0.0,
+    ) -> None:
         self._name = f"{store}.{random.getrandbits(32):08x}"
         self._leader = leader
+        self._measure_input_delay = measure_input_delay
         self._expiry_tracker = network.expiry_tracker
         self._backoff = Backoff(RETRY_DELAY_S, MAX_RETRY_DELAY_S)
         self._workers = WorkerTable()
@@ -127,7 +136,7 @@ class FrontEnd:
             due_at = self._expiry_due_at = get_time() + EXPIRY_INTERVAL_S
             await asyncio.sleep(EXPIRY_INTERVAL_S)
             self._loop_delay_s = max(get_time() - due_at, (1 - SMOOTHING_FACTOR) * self._loop_delay_s)
-            self._workers.record_loop_delay(get_time() - due_at)
+            self._workers.record_loop_delay(max(get_time() - due_at, self._measure_input_delay()))
             self._workers.expire_workers(due_at)
             if self._workers.changed_at:
                 self._has_changes.set()

@@ -57,6 +57,7 @@ class Dialer:
                 async with asyncio.timeout(PROBE_TIMEOUT_S * health.get_timeout_factor()):
                     if await self._connector.exchange_bytes(target, self._probe_request) == BUSY:
                         health.busy_at = get_time()
+                        health.set_saturation(target.role is Role.STORE)
             health.is_probing = False
 
         if not (health := self.get_health(target)).is_probing:

@@ -82,6 +82,9 @@ class Endpoint(abc.ABC):
         self.retry_budget.record_reply()
         return reply
 
+    def measure_input_delay(self) -> float:
+        return 0.0
+
     def set_failure(self, failure: str | None) -> None:
         self._dispatcher.set_failure(failure)
 

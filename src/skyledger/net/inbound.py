@@ -5,8 +5,6 @@ import logging
 import math
 import resource
 import ssl
-import time
-from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -24,6 +22,7 @@ from skyledger.net.stream import FrameStream
 from skyledger.net.tasks import TaskSet
 from skyledger.net.tls import Credentials
 from skyledger.net.validation import PeerValidator
+from skyledger.net.worker_inputs import WorkerInputQueue
 from skyledger.system.clock import get_time
 
 logger = logging.getLogger(__name__)
@@ -32,41 +31,10 @@ CONNECTION_DESCRIPTOR_SHARE = 0.8  # The rest is for files, and for callers othe
 EVICTION_INTERVAL_S = 1.0
 EVICTION_SHARE = 0.125
 MAX_QUEUED_REPLY_BYTES = 32 << 20  # A connection with more unsent bytes reads no further request.
-WORKER_SLICE_S = 0.005
 
 
 def _compute_connection_limit() -> int:
     return int(CONNECTION_DESCRIPTOR_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-
-
-class WorkerInputQueue:
-    """R15.2: limits the workers' share of each loop iteration, so no heartbeat waits for a whole fleet."""
-
-    def __init__(self) -> None:
-        self._connections: deque[InboundConnection] = deque()
-        self._deadline: float | None = None  # Of the current iteration, if it has had input from a worker.
-
-    def defer_input(self, connection: "InboundConnection") -> bool:
-        """Return whether `connection` must keep its input until `process_deferred_input` is called."""
-        if self._deadline is None:
-            self._start_slice()
-        elif self._connections or time.monotonic() > self._deadline:
-            self._connections.append(connection)
-            return True
-        return False
-
-    def _start_slice(self) -> float:
-        asyncio.get_running_loop().call_soon(self._end_slice)
-        self._deadline = time.monotonic() + WORKER_SLICE_S
-        return self._deadline
-
-    def _end_slice(self) -> None:
-        self._deadline = None
-        deadline = self._start_slice() if self._connections else 0.0
-        while self._connections:
-            self._connections.popleft().process_deferred_input()
-            if time.monotonic() > deadline:
-                return
 
 
 @dataclass
@@ -147,17 +115,20 @@ class InboundConnection(FrameStream):
         super().connection_made(transport)
         self._server.connections.add(self)
         self._server.handshakes[self] = get_time()
-        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._check_handshake)
+        self._handshake_timer = self._loop.call_later(
+            HANDSHAKE_TIMEOUT_S, self.close, f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s"
+        )
 
     def data_received(self, data: bytes) -> None:
         is_worker = self.peer is not None and self.peer.role is Role.WORKER
-        if self._deferred_input or (is_worker and self._server.worker_inputs.defer_input(self)):
+        queue = self._server.worker_inputs
+        if self._deferred_input or (is_worker and queue.defer_input(self._process_deferred_input)):
             self._deferred_input += data
             self._handle_flush()
         else:
             super().data_received(data)
 
-    def process_deferred_input(self) -> None:
+    def _process_deferred_input(self) -> None:
         data, self._deferred_input = self._deferred_input, b""
         super().data_received(data)
 
@@ -181,7 +152,8 @@ class InboundConnection(FrameStream):
         self.active_at = self._loop.time()
         if self.peer is None:
             return
-        self._server.handshakes.pop(self, None)
+        if self._server.handshakes.pop(self, None) is not None:
+            self._handshake_timer.cancel()
         self._server.record_parts(self, self._decoder.part_bytes)
         for frame in frames:
             if frame.kind is FrameKind.REQUEST or frame.kind is FrameKind.CREDIT:
@@ -228,10 +200,6 @@ class InboundConnection(FrameStream):
             self.write_frame(FrameKind.ERROR, body=encode_error(RpcError(ErrorCode.INVALID, str(error))))
             self._flush_queue()
         super()._reject_peer(error)
-
-    def _check_handshake(self) -> None:
-        if self.peer is None:
-            self.close(f"no TLS handshake within {HANDSHAKE_TIMEOUT_S:g} s")
 
     def _receive_request(self, caller: Identity, frame: Frame) -> None:
         dispatcher, respond = self._server.dispatcher, partial(self._send_response, frame.call_id)
@@ -280,4 +248,8 @@ class InboundConnection(FrameStream):
         self._responded_at = self._loop.time()
         if not self.queued_bytes:  # Any queued frame serves the same purpose.
             is_queued = self._calls and not any(call.permits.granted.done() for call in self._calls.values())
-            self.write_frame(FrameKind.PONG, body=liveness.BUSY if is_queued else b"")
+            is_store = self._credentials.identity.role is Role.STORE
+            flags = liveness.BUSY if is_queued else b""
+            if is_store and self._server.worker_inputs.is_saturated:
+                flags += liveness.SATURATED
+            self.write_frame(FrameKind.PONG, body=flags)

@@ -3,9 +3,11 @@
 Silence is counted in timer ticks, not read from the clock: a stall of the local event loop counts as one
 tick, and ticks lengthen when the machine is short of CPU. A silent target is asked whether it is busy.
 A worker's ticks also lengthen with its fleet, or that fleet's pings and dials would overload the target.
+So do any caller's ticks while the target is a saturated store.
 """
 
 import math
+import time
 from collections.abc import Callable
 
 TICK_S = 0.25
@@ -17,6 +19,9 @@ DECAY_TICKS = 120  # Each period of this length without a false timeout undoes o
 CONGESTION_FACTOR = 4
 MAX_BUSY_TICKS = SILENCE_TICKS << MAX_DOUBLINGS  # A busy target's connection may be broken too.
 PROBE_TIMEOUT_S = SILENCE_TICKS * TICK_S
+# Pings, probes and the handshakes after false timeouts would take most of a saturated store's CPU time.
+SATURATION_FACTOR = 4
+SATURATED = b"~"  # A pong may contain this byte, and BUSY if the connection's calls are all queued.
 
 # The next three bytes are sent before TLS. A forged one can only delay a failure.
 PROBE = b"?"  # Asks whether the server's event loop is busy.
@@ -56,7 +61,8 @@ class PathHealth:
         get_timeout_factor: Callable[[], float] = lambda: 1.0,
     ) -> None:
         self.start_probe = start_probe
-        self.get_timeout_factor = get_timeout_factor
+        self._get_fleet_factor = get_timeout_factor
+        self._saturated_until = -math.inf
         self.is_probing = False
         self.is_firewalled = False  # This route has refused a connection that a relay then made.
         self.busy_at = -math.inf  # When the target last reported that it is busy.
@@ -70,6 +76,15 @@ class PathHealth:
     def is_suspected(self) -> bool:
         """Whether a connection has timed out since the last successful handshake."""
         return self._timed_out_at is not None
+
+    def get_timeout_factor(self) -> float:
+        return self._get_fleet_factor() * (
+            SATURATION_FACTOR if time.monotonic() < self._saturated_until else 1
+        )
+
+    def set_saturation(self, is_saturated: bool) -> None:
+        """Record what a pong or a probe has shown. Only a store counts as saturated."""
+        self._saturated_until = time.monotonic() + DECAY_TICKS * TICK_S if is_saturated else -math.inf
 
     @property
     def tick_s(self) -> float:

@@ -168,9 +168,11 @@ class OutboundConnection(FrameStream):
                     reply.set_exception(decode_error(body))
             elif kind is FrameKind.HELLO:
                 self._receive_hello(body)
-            elif kind is FrameKind.PONG and body == liveness.BUSY:
-                self._silence = liveness.SilenceCounter(self._loop.time(), -liveness.QUEUED_TICKS)
-            elif kind is not FrameKind.PONG:
+            elif kind is FrameKind.PONG:
+                self._health.set_saturation(liveness.SATURATED in bytes(body))
+                if liveness.BUSY in bytes(body):
+                    self._silence = liveness.SilenceCounter(self._loop.time(), -liveness.QUEUED_TICKS)
+            else:
                 raise FrameError(f"unexpected {kind.name} frame from a server")
 
     def _handle_flush(self) -> None:

@@ -56,6 +56,9 @@ class Network(Protocol):
     def is_rerouted(self, target: str, lane: int) -> bool:
         """Return whether calls now pass through the third site."""
 
+    def measure_input_delay(self) -> float:
+        """Return the seconds for which the oldest unread request of a worker has waited."""
+
     def register_handler(
         self, method: Method[RequestT, ReplyT], handler: Callable[[Identity, RequestT], Awaitable[ReplyT]]
     ) -> None:

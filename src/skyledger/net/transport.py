@@ -163,6 +163,9 @@ class TlsNetwork(Endpoint):
         self.validator.record_reply(method, server.site, server.role, connection.peer_hello)
         return decode_body(reply, method.reply_type)
 
+    def measure_input_delay(self) -> float:
+        return self._server.worker_inputs.measure_delay()
+
     def is_rerouted(self, target: str, lane: int) -> bool:
         channel = self._channels.get((target, lane))
         return channel is not None and channel.is_rerouted

@@ -3,7 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Sequence
-from functools import partial
+from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from skyledger.net.rpc import ErrorCode, RpcError
@@ -57,6 +57,13 @@ class StoreTaskGroup(asyncio.TaskGroup):
             raise RpcError(*self._refusal) from error
 
 
+@dataclass(slots=True)
+class _Batch(Generic[ItemT, ResultT]):
+    items: list[ItemT] = field(default_factory=list)
+    # One for each caller, whose cancellation then affects no other. `asyncio.shield` costs two callbacks.
+    results: list[asyncio.Future[list[ResultT]]] = field(default_factory=list)
+
+
 class Batcher(Generic[ItemT, ResultT]):
     """Group commit: items submitted while `process` runs form its next batch."""
 
@@ -65,7 +72,7 @@ class Batcher(Generic[ItemT, ResultT]):
     ) -> None:
         self._tasks = tasks
         self._process = process
-        self._batches: deque[tuple[list[ItemT], asyncio.Future[list[ResultT]]]] = deque()
+        self._batches: deque[_Batch[ItemT, ResultT]] = deque()
         self._is_running = False
 
     async def submit_items(self, items: Sequence[ItemT]) -> list[ResultT]:
@@ -73,22 +80,39 @@ class Batcher(Generic[ItemT, ResultT]):
         if not self._is_running:
             self._tasks.create_task(self._process_batches())
             self._is_running = True
-        if not self._batches or len(self._batches[-1][0]) + len(items) > MAX_REQUEST_FILES:
-            self._batches.append(([], asyncio.get_running_loop().create_future()))
-        batch, results = self._batches[-1]
-        start = len(batch)
-        batch.extend(items)
-        return (await asyncio.shield(results))[start : start + len(items)]
+        if not self._batches or len(self._batches[-1].items) + len(items) > MAX_REQUEST_FILES:
+            self._batches.append(_Batch())
+        batch = self._batches[-1]
+        start = len(batch.items)
+        batch.items.extend(items)
+        result: asyncio.Future[list[ResultT]] = asyncio.get_running_loop().create_future()
+        batch.results.append(result)
+        return (await result)[start : start + len(items)]
 
     async def _process_batches(self) -> None:
         try:
             while self._batches:
-                batch, results = self._batches.popleft()
-                await _resolve_future(results, partial(self._process, batch))
+                await self._process_batch(self._batches.popleft())
         finally:
             self._is_running = False
             while self._batches:
-                self._batches.pop()[1].cancel()
+                for result in self._batches.pop().results:
+                    result.cancel()
+
+    async def _process_batch(self, batch: _Batch[ItemT, ResultT]) -> None:
+        pending = (result for result in batch.results if not result.done())
+        try:
+            values = await self._process(batch.items)
+        except Exception as error:
+            for result in pending:
+                result.set_exception(error)
+                result.exception()  # Marks it as retrieved: its caller may be cancelled before it resumes.
+        else:
+            for result in pending:
+                result.set_result(values)
+        finally:
+            for result in pending:
+                result.cancel()
 
 
 class SingleFlight(Generic[ResultT]):

@@ -183,6 +183,9 @@ async def _write_in_threads(
 ) -> None:
     """Return or raise only once every thread has ended, so that the caller can remove the files."""
     step = min(SYNC_THREAD_COUNT, math.ceil(len(items) / files_per_thread))
+    if step == 1:  # `gather` would cost a task and three loop iterations.
+        await asyncio.to_thread(write, items)
+        return
     writes = [asyncio.to_thread(write, items[start::step]) for start in range(step)]
     for outcome in await asyncio.gather(*writes, return_exceptions=True):
         if outcome is not None:
