@@ -23,9 +23,14 @@ Numbers other than the time are no evidence, since a seeing or an airmass repeat
 
 Found by reading: the search for replacements took images outside the new plan's cone for jobs. It also skipped each block whose images all had a job, which hid that an exposure across two blocks was wholly excluded.
 
-## Limit
+## Tables without times
 
-Nothing identifies an exposure whose id and pointing both change, in a table without times or a text of its own, if no other exposure is recognizably renumbered.
+Nothing identified an exposure whose id and pointing both change, in a table without times or a text of its own. `submit` cannot know there, so any added exposure is now a candidate if its time or the excluded one's is unknown.
+Such a successor, if it also removes an excluded row, needs `keep_exclusions = "unchanged"`. `test_removed_image_needs_no_decision` had exactly those rows, so that case now expects the refusal.
+
+The first version broke `test_renumbered_exposure_outside_an_intermediate_cone_is_refused`: a trial on another cone now had an ambiguity too, which passed for a decision about the exposure. For a plan with a cone, only one with evidence does.
+
+An exposure whose time also changes by over a minute still counts as another one.
 
 ## Cost
 

@@ -113,7 +113,7 @@ def test_uncertain_replacement_is_refused_until_the_file_decides(build_campaign,
     )
 
 
-@pytest.mark.parametrize("keys", [{"rows": ["2,21", "3,22"]}, {"detectors": ["n1", "n2"]}])
+@pytest.mark.parametrize("keys", [{"rows": ["2,21"]}, {"detectors": ["n1", "n2"]}])
 def test_removed_image_needs_no_decision(build_campaign, keys):
     earlier = build_campaign(detectors=["n1", "n2", "n3"])
     assert carry_jobs(earlier, JobFilter([("1", "n3")]), build_campaign(**keys)) == {}
@@ -148,10 +148,15 @@ def test_distant_exclusion_applies_only_to_jobs_that_the_later_campaign_lacked(b
     ("header", "earlier_rows", "rows"),
     [
         ("id,mjd,ra", ["1,60000,20", "2,60001,21"], ["101,60000.0004,20.05", "2,60001,21"]),
-        ("id,path,ra", ["1,a.fits,20", "2,b.fits,21"], ["101,a.fits,20.05", "2,b.fits,21"]),
-        ("id,ra", ["1,20", "2,21"], ["101,20.05", "102,21"]),
+        (
+            "id,mjd,path,ra",
+            ["1,60000,a.fits,20", "2,60001,b.fits,21"],
+            ["101,60002,a.fits,20.05", "2,60001,b.fits,21"],
+        ),
+        ("id,mjd,ra", ["1,60000,20", "2,60001,21"], ["101,60000.01,20.05", "102,60001,21"]),
+        ("id,ra", ["1,20", "2,21"], ["101,22", "2,21"]),
     ],
-    ids=["time", "text", "other renumbered exposure"],
+    ids=["time", "text", "other renumbered exposure", "no evidence"],
 )
 def test_renumbered_exposure_with_another_pointing_is_refused(build_campaign, header, earlier_rows, rows):
     earlier, job_filter = build_campaign(earlier_rows, header), JobFilter([("1", None)])

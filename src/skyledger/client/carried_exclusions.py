@@ -48,7 +48,11 @@ class _ExclusionHistory:
         self, earlier: PlanExpander, later_plans: Sequence[PlanExpander], excluded_jobs: dict[int, BitMap]
     ) -> None:
         self._matchers = [PlanMatcher(earlier, later) for later in later_plans]
-        self._resolvers = [RenameResolver(matcher, excluded_jobs) for matcher in self._matchers]
+        # A trial's operator has decided only about the exposures in its cone.
+        self._resolvers = [
+            RenameResolver(matcher, excluded_jobs, requires_evidence=matcher.other.plan.cone is not None)
+            for matcher in self._matchers
+        ]
 
     def list_undecided_names(self, resolver: RenameResolver, action: ExcludeJobs) -> list[str]:
         """Return the ambiguous names of `resolver` for the jobs of `action` that all later plans omitted.

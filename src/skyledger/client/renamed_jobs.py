@@ -34,8 +34,14 @@ class Replacements(NamedTuple):
 
 
 class RenameResolver:
-    def __init__(self, matcher: PlanMatcher, excluded_jobs: Mapping[int, BitMap]) -> None:
-        """`excluded_jobs` has the earlier jobs of all exclusions, by block."""
+    def __init__(
+        self, matcher: PlanMatcher, excluded_jobs: Mapping[int, BitMap], *, requires_evidence: bool = False
+    ) -> None:
+        """`excluded_jobs` has the earlier jobs of all exclusions, by block.
+
+        Without `requires_evidence`, any added exposure may be a removed one if either's time is unknown.
+        """
+        self._requires_evidence = requires_evidence
         self._excluded_jobs = excluded_jobs
         self._earlier, self._plan = matcher.expander.plan, matcher.other.plan
         self._matcher = matcher
@@ -198,6 +204,7 @@ class RenameResolver:
         earlier_mjd = self._earlier.exposures.mjd[earlier_index]
         return bool(
             (abs(mjd[indexes] - earlier_mjd) <= MAX_TIME_CORRECTION_DAYS).any()
+            or (not self._requires_evidence and np.isnan(mjd[indexes] - earlier_mjd).any())
             or not (abs(mjd[self._unexplained_rows] - earlier_mjd) > MAX_TIME_DIFFERENCE_DAYS).all()
             or (len(indexes) and earlier_index in self._rows_with_moved_text)
         )
