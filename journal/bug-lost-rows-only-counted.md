@@ -62,7 +62,8 @@ A pipeline that returns marginal detections from its overlap, or measures on its
 
 ## Not detected
 
-- Among jobs that return no row outside their patch: an object that both omit, and fewer duplicates than chance explains.
+- Among jobs that return no row outside their patch: an object that both omit, and fewer duplicates than chance explains. `tests/known_bugs/test_row_accounting.py` has both.
+  A correct pipeline returns the same rows for a sky without that object, or with two, so no check of rows can refuse only the wrong one. Refusing all such jobs would refuse the synthetic pipeline.
 - A lost row within 1 arcsecond of another object that its job did not return, or a lost visit where the owner has as many rows within about 5 arcseconds.
 - Duplicates beyond the recorded border rows, or of jobs before rows version 5. `unchecked_patch_count` counts those patches.
 

@@ -25,4 +25,4 @@ Each word of a value and each of its parents now counts, as `{env.NAME#INDEX}`, 
 
 **Cost.** Readers cannot compare the digests of software that is not world-readable with their own. Two workers of a site whose copies of a file differ in that bit conflict.
 
-**Not covered.** The code that the campaign file names keeps plain digests, because `plan` has no key. A world-readable file in a private directory counts as public: judging directories would key a whole environment under one worker's home and not under another's.
+Private directories and the code that the campaign file names were [added later](bug-private-directories-and-code.md).

@@ -14,3 +14,15 @@
 A job that waits for either of two empty files, and whose result depends on which it found, still only warns: its calls equal those of one that does not.
 
 **Tests.** `test_flag_that_appears_discards_the_attempt_and_is_a_conflict` and `test_marker_keeps_the_release_unless_a_job_reads_it`.
+
+## A second attempt at two awaited files
+
+It failed. `[ -e ready ] || [ -e ready-2 ]` makes the same calls whether or not the job remembers which test passed, so no rule on records separates the two pipelines.
+
+| Option | Why not |
+| --- | --- |
+| Refuse, and name `unchecked_inputs` | Sound, and a deletion of `markers.py`. But a pipeline that waits for its own file or a common one would need a key, and the independent testers' load pipeline is one |
+| Run again the results that found the marker absent | Sound and needs no key, but it would revoke accepted results, which only a successor can replace |
+| Compare the outputs of a repeated job | Jobs need not be deterministic, and one equal pair proves nothing about the others |
+
+None of these was built.

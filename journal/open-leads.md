@@ -4,14 +4,15 @@ Independent testers (models) and the authors of the fixes found these by reading
 
 ## Possibly wrong results
 
-- An excluded exposure whose id and pointing both change loses its exclusion, if the table has no times or unique text.
+- An excluded exposure whose id, pointing and time all change loses its exclusion, if no unique text identifies it.
 - If `jobs exclude --exposure` in a cone trial meets one done image, the full successor's dry run schedules the exposure's other images without a refusal (seen once).
-- Rows: an object that two jobs both omit cannot be seen if they return no outside row. A lost row within 1 arcsecond of another object counts as matched. `verify` does not repeat the comparison.
+- Rows: a lost row within 1 arcsecond of another object counts as matched. `verify` does not repeat the comparison.
 - Tables: a footprint after row 1,000 of an unrecognised column; a missing header above rows of only text; a first row such as `min,` that is taken for units.
 - Signals: short writes on aarch64; shortened `readv` and `recvmsg`; an untraced function with its own handler.
 - Reads: a probe through a link inside a FUSE or overlay image; a reverted overwrite with equal size and mtime during a new hard link; an ELF file on tmpfs that changes through `mmap`;
   the pipeline's absolute path in a parameter; a lock of mode 0600 without "lock" in its name; a directory that is swapped back and then gains an entry.
 - A pipeline's file that both submissions omit, and that equals a private one at one site only, is not compared with a reused result's plain digest.
+- A private file of the pipeline that `submit` omits, such as a log or one over 64 MiB, has a plain digest. So has a world-readable one in a private Python prefix's `lib` or `bin`.
 - A successor that accepts earlier records publishes their plain digests of group-readable files again (seen once).
 - Two ledger histories that both ended under an earlier release, one of them compacted there, have only their terms compared.
 - A diverged site that does not vote may give receipts for 30 s after a peer's election.

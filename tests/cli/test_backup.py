@@ -17,6 +17,7 @@ from skyledger.node.directory import lock_data_directory
 from skyledger.node.registry import initialize_registry
 from skyledger.node.stamp import build_stamp, check_directory, read_stamp, write_stamp
 from skyledger.protocol.files import FileKind, FileRef
+from skyledger.protocol.software import derive_record_key
 from skyledger.store.container import encode_prefix
 from skyledger.store.layout import format_path
 from skyledger.system.disk import LocalDisk
@@ -266,7 +267,7 @@ def test_rehearsal_has_one_new_id_and_its_own_storage(run_json, tmp_path, backup
         run_json("restore", "backup", "--new-identity", f"--node={name}", "--data-directory=rehearsal")
         cluster_ids.add(read_stamp(LocalDisk(tmp_path / "rehearsal" / name), name).cluster_id)
     (cluster_id,) = cluster_ids - {CLUSTER_ID}
-    assert len(cluster_ids) == 1
+    assert len(cluster_ids) == 1 and derive_record_key(cluster_id) == derive_record_key(CLUSTER_ID)
     assert read_files(tmp_path / "storage" / cluster_id) == read_files(tree) == expected
 
 

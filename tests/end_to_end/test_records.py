@@ -45,11 +45,11 @@ def write_files(root):
 
 
 @pytest.fixture
-def root(tmp_path, monkeypatch):
+def root(public_directory, monkeypatch):
     monkeypatch.setenv("ARCHIVE_PASSWORD", SECRET)
-    with start_cluster(tmp_path, ["lyra"]):
-        write_files(tmp_path)
-        yield tmp_path
+    with start_cluster(public_directory, ["lyra"]):
+        write_files(public_directory)
+        yield public_directory
 
 
 def write_campaign(root, name, reuse_from=None, image=(), **pipeline_keys):

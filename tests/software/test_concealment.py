@@ -9,8 +9,10 @@ from pathlib import Path
 
 import pytest
 
+from skyledger.software.context import Context
 from skyledger.software.digests import FileHasher
 from skyledger.software.evaluation import evaluate_fact
+from skyledger.software.search import search_record
 from tests.software.attempts import Site, list_conflicts, requires_tracing
 
 pytestmark = requires_tracing
@@ -18,8 +20,8 @@ PROBE = 'cd "$ROOT/pipeline"; [ -f "$TOKEN" ]; cat "$TOKEN"; [ -r "$ROOT/lib/$TO
 
 
 @pytest.fixture
-def site(tmp_path):
-    return Site(tmp_path)
+def site(public_directory):
+    return Site(public_directory)
 
 
 def format_facts(attempt):
@@ -87,3 +89,31 @@ def test_bytecode_of_a_private_module_has_a_keyed_digest(site):
     attempt = site.run_job("py:import settings")
     assert ("bytecode", str(bytecode_path)) in attempt.record.facts and site.list_stale_names(attempt) == []
     assert hashlib.sha256(bytecode_path.read_bytes()[16:]).hexdigest() not in format_facts(attempt)
+
+
+@pytest.mark.parametrize("name", ["private/keys/password", "password_link", "keys_link/password"])
+def test_digest_is_keyed_if_a_directory_keeps_others_from_the_file(site, name):
+    links = {"password_link": "->private/keys/password", "keys_link": "->private/keys"}
+    site.write_files({"private/keys/password": "orion42", **links})
+    (site.root / "private").chmod(0o750)
+    attempt, digest = site.run_job(f'cat "$ROOT/{name}"'), hashlib.sha256(b"orion42").hexdigest()
+    assert digest not in format_facts(attempt) and site.list_stale_names(attempt) == []
+    assert search_record(attempt.record, digest) == ({}, False)
+    (site.root / "private").chmod(0o711)
+    assert site.list_stale_names(attempt) == []
+    assert search_record(site.run_job(f'cat "$ROOT/{name}"').record, digest).files
+    site.write_files({"private/keys/password": "orion43"})
+    assert site.list_stale_names(attempt)
+
+
+@pytest.mark.parametrize(
+    ("label", "name", "is_plain"),
+    [("{pipeline}", ".env", False), ("{prefix}", "lib/fit.py", True), ("{prefix}", "bin/fit", True)],
+)
+def test_mode_of_a_roots_directory_causes_no_conflict(site, label, name, is_plain):
+    site.write_files({f"root/{name}": "1"})
+    context, values = Context({label: f"{site.root}/root"}, {}, b"key"), set()
+    for mode in (0o755, 0o700):
+        (site.root / "root").chmod(mode)
+        values.add(evaluate_fact("content", f"{site.root}/root/{name}", context, FileHasher()))
+    assert [value == hashlib.sha256(b"1").hexdigest() for value in values] == [is_plain]

@@ -17,7 +17,7 @@ from skyledger.software import collection, recorder, records
 from skyledger.software.conflicts import ConflictDetector
 from skyledger.software.reuse import find_stale_fact
 from skyledger.specs.pipeline import PipelineSpec, StageSpec
-from tests.software.attempts import PAUSE, SHELL, list_conflicts, requires_tracing, supports_attributes
+from tests.software.attempts import PAUSE, SHELL, Site, list_conflicts, requires_tracing, supports_attributes
 from tests.software.cases import CHANGES, IRRELEVANT_CHANGES
 
 pytestmark = requires_tracing
@@ -482,7 +482,8 @@ def test_setting_with_the_name_of_a_system_variable_decides_reuse(before, after,
     assert (fact and fact.name) == expected
 
 
-def test_program_that_shadows_one_of_the_pipeline_conflicts(site):
+def test_program_that_shadows_one_of_the_pipeline_conflicts(public_directory):
+    site = Site(public_directory)
     site.write_files({f"pipeline/{band}/fit": f"{SHELL}echo {band}" for band in "gr"})
     site.write_files({"copy/fit": f"{SHELL}echo g", "old/fit": f"{SHELL}echo old"})
     own, other_own, copy, old = (

@@ -11,7 +11,8 @@ from pathlib import Path
 import pytest
 import uvloop
 
-from skyledger.software.records import OTHER_INPUTS_NAME, Record
+from skyledger.protocol.software import derive_record_key
+from skyledger.software.records import OTHER_INPUTS_NAME, Record, conceal_digest
 from skyledger.specs.pipeline import ExternalInputSpec
 from skyledger.worker import faults, observers
 from tests.software.attempts import write_files
@@ -60,7 +61,8 @@ def list_problems(site):
 def assert_file_is_recorded(site, path):
     assert list_records(site)
     for record in list_records(site):
-        assert record.list_files()[str(path)] == hashlib.sha256(path.read_bytes()).hexdigest()
+        digests = record.list_files()[str(path)], hashlib.sha256(path.read_bytes()).hexdigest()
+        assert len({conceal_digest(digest, derive_record_key("test-cluster")) for digest in digests}) == 1
         assert not record.unobserved_cause and not record.list_opaque_facts()
 
 

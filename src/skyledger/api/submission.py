@@ -14,12 +14,12 @@ from skyledger.client.operator import OperatorClient
 from skyledger.client.reuse_estimate import ReuseEstimate, estimate_reuse
 from skyledger.client.reuse_review import find_reuse_warnings
 from skyledger.client.software_review import describe_unobserved_stages
-from skyledger.client.succession import Ancestry
+from skyledger.client.succession import Ancestry, list_known_pipelines
 from skyledger.client.supersession import commit_submission
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
 from skyledger.net.rpc import RpcError
-from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
+from skyledger.pipeline.versions import adopt_digest_forms, is_same_pipeline, pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
 from skyledger.protocol.operator import CLOSED_STATES, SubmitRequest
@@ -81,6 +81,8 @@ class Submission:
             pin_pipeline, self._pipeline, self._path.parent, client.get_record_key()
         )
         ancestry = await read_ancestry(client, config, supersedes=supersedes)
+        earlier_pipelines = list_known_pipelines(*(source.records for source in ancestry.sources))
+        pipeline = adopt_digest_forms(pipeline, earlier_pipelines, client.get_record_key())
         plan = replace(await asyncio.to_thread(build_plan, config, ancestry.base_shards), pipeline=pipeline)
         ancestry = await add_source_software(client, ancestry, pipeline, is_dry_run=is_dry_run)
         request, contents = await client.build_submission(config, plan, ancestry)

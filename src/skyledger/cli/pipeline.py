@@ -19,9 +19,10 @@ from skyledger.client.changes import list_changed_sections
 from skyledger.client.operator import OperatorClient
 from skyledger.client.reuse_review import check_update_reuse
 from skyledger.client.software_review import describe_unobserved_stages
+from skyledger.client.succession import list_known_pipelines
 from skyledger.config.campaign import load_campaign
 from skyledger.config.pipeline import resolve_pipeline
-from skyledger.pipeline.versions import is_same_pipeline, pin_pipeline
+from skyledger.pipeline.versions import adopt_digest_forms, is_same_pipeline, pin_pipeline
 from skyledger.system.errors import InputError
 
 
@@ -49,7 +50,10 @@ def update_pipeline(
                 "[pipeline] can change; pass --pipeline-only to update just that, or submit a new campaign"
             )
         spec, record_key = resolve_pipeline(config.pipeline), client.get_record_key()
-        update = pin_pipeline(spec, campaign_path.parent, record_key)
+        records = await client.get_records(config.name)
+        update = adopt_digest_forms(
+            pin_pipeline(spec, campaign_path.parent, record_key), list_known_pipelines(records), record_key
+        )
         for stored in (await client.get_outline(config.name)).pipelines:
             # An earlier release may have pinned this version under other digest rules.
             if stored.version == spec.version:
@@ -59,9 +63,7 @@ def update_pipeline(
                         "give the change a new version"
                     )
                 update = stored
-        check_update_reuse(
-            await client.get_records(config.name), update, config.pipeline.get_reuse_versions()
-        )
+        check_update_reuse(records, update, config.pipeline.get_reuse_versions())
         return await client.update_pipeline(config.name, update, reason), update.code_digest
 
     previous_version, code_digest = run_as_operator(cluster_path, site, commit_update)

@@ -65,7 +65,8 @@ def _format_readers(readers: FileReaders) -> Iterator[str]:
     if readers.unobserved_job_count:
         yield (
             f"{readers.unobserved_job_count:,} jobs may have read it without a record: they ran unobserved "
-            "or before cluster version 5, or `environment` or `unchecked_inputs` omitted some of their files"
+            "or before cluster version 5, `environment` or `unchecked_inputs` omitted some of their files, "
+            "or they read private files, which only a path finds"
         )
     if readers.unaccepted_block_count:
         yield f"{readers.unaccepted_block_count:,} blocks are not accepted, and were not searched"

@@ -22,6 +22,7 @@ from skyledger.protocol.ledger import Succession
 from skyledger.protocol.operator import CampaignRecords
 from skyledger.protocol.records import BlockRecord, SuccessionKeys
 from skyledger.protocol.release import UseTotal
+from skyledger.specs.pipeline import PipelineSpec
 from skyledger.specs.reuse import (
     Origin,
     RerunRule,
@@ -32,6 +33,13 @@ from skyledger.specs.reuse import (
 )
 from skyledger.specs.stages import Dimension
 from skyledger.system.errors import InputError
+
+
+def list_known_pipelines(*campaigns: CampaignRecords) -> list[PipelineSpec]:
+    """Return the versions of `campaigns`, and those whose results they may reuse."""
+    origins = (origin for item in campaigns if item.spec.reuse for origin in item.spec.reuse.origins)
+    versions = (pipeline for item in campaigns for pipeline in item.list_pipelines())
+    return [*(origin.pipeline for origin in origins), *versions]
 
 
 class Ancestor(NamedTuple):

@@ -84,12 +84,12 @@ class Pipeline:
 
 
 def verify_pipeline(
-    spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None
+    spec: PipelineSpec, allowed: Sequence[AllowedPipeline], directory: Path | None, record_key: bytes = b""
 ) -> Pipeline:
     """Return the pipeline without `stages`, or raise `InputError`. `sys.path` should include `directory`."""
     for name, config in spec.stages.items():
         check_permission(name, config, allowed)
-    own_files = OwnFiles(spec, directory, verify_code(spec, directory))
+    own_files = OwnFiles(spec, directory, verify_code(spec, directory, record_key))
     own_files.remove_stale_bytecode()
     return Pipeline(spec, {}, own_files)
 

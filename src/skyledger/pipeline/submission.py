@@ -17,7 +17,8 @@ from pathlib import Path
 from skyledger.pipeline.packages import find_installed_packages
 from skyledger.software.context import Context, build_roots
 from skyledger.software.digests import FileHasher
-from skyledger.software.evaluation import BYTECODE_DIRECTORY, JOB_DIRECTORY_PREFIX, is_private_file
+from skyledger.software.evaluation import BYTECODE_DIRECTORY, JOB_DIRECTORY_PREFIX
+from skyledger.software.privacy import is_owner_only_file, is_private_file
 from skyledger.software.records import (
     PIPELINE_LABEL,
     Facts,
@@ -34,7 +35,7 @@ MAX_ENTRY_COUNT = 5_000  # The record is part of the plan, and of each worker's 
 MAX_FILE_BYTES = 64 << 20
 MAX_TOTAL_BYTES = 1 << 30
 OMITTED_ASPECT = "omitted"
-_WIDE_CONCEALMENT_KEY = ("concealed", "files that are not world-readable")  # See `is_private_file`.
+_WIDE_CONCEALMENT_KEY = ("concealed", "files that are not world-readable")  # See `software.privacy`.
 OVER_LIMIT = "over the limit"
 PRIVATE = "private"  # It may hold a password, and there was no key to conceal its digest.
 # A directory with one of these is a run's output, a registry's state or an environment.
@@ -185,15 +186,14 @@ class _SubmissionWalk(_DirectoryWalk):
     def _add_file(self, name: str, path: Path, status: os.stat_result) -> str | None:
         if name.endswith(_LOG_SUFFIXES) and (not self._is_exhaustive or _is_node_log(path)):
             return "a log"
-        is_private = is_private_file(status, is_narrow=not self._key) and path not in self._code_paths
-        if is_private and not self._key:
+        if not self._key and is_owner_only_file(status) and path not in self._code_paths:
             return PRIVATE
         max_size = min(MAX_FILE_BYTES, MAX_TOTAL_BYTES - self._byte_count)
         if not self._is_exhaustive and status.st_size > max_size:
             return OVER_LIMIT
         self._byte_count += status.st_size
         self._facts["content", name] = digest = self._hasher.hash_file(str(path)).digest
-        if is_private:
+        if self._key and is_private_file(status, str(path)):
             self._private_digests.add(digest)
         return None
 

@@ -23,7 +23,8 @@ from skyledger.pipeline.submission import (
     record_submitted_files,
 )
 from skyledger.software.databases import INDEX_SUFFIX, is_companion_file, is_empty_log
-from skyledger.software.records import conceal_digest
+from skyledger.software.privacy import is_private_file
+from skyledger.software.records import CONCEALED_PREFIX, conceal_digest
 from skyledger.specs.pipeline import CONTAINER_DIGEST, PipelineSpec, StageSpec
 from skyledger.system.errors import InputError
 from skyledger.system.file_versions import FileSnapshot
@@ -35,16 +36,17 @@ _PLAIN_PATH = re.compile(r"[\w./+-]+")  # Any other argument may be a list, a pa
 def pin_pipeline(spec: PipelineSpec, directory: str | Path, record_key: bytes = b"") -> PipelineSpec:
     """Return `spec` with the digests of its code, which is installed or in the campaign's `directory`.
 
-    Without the cluster's `record_key`, small owner-only files are omitted, and no job may read them.
+    A digest that covers a private file is keyed with the cluster's `record_key`. Without that, all digests
+    are plain, and no job may read a small owner-only file that the campaign file does not name.
     """
     directory = Path(directory).resolve()
     importlib.invalidate_caches()
     stages = {
         key: replace(
             stage,
-            code_digest=_hash_files(_find_entry_files(key, stage, directory)),
-            files_digest=_hash_files(
-                _omit_reader_files(_find_declared_files(spec.files + stage.files, directory))
+            code_digest=_pin_files(_find_entry_files(key, stage, directory), record_key),
+            files_digest=_pin_files(
+                _omit_reader_files(_find_declared_files(spec.files + stage.files, directory)), record_key
             ),
         )
         for key, stage in spec.stages.items()
@@ -52,12 +54,43 @@ def pin_pipeline(spec: PipelineSpec, directory: str | Path, record_key: bytes = 
     return replace(
         spec.replace_stages(stages),
         code_digest_version=CODE_DIGEST_VERSION,
-        code_digest=_hash_files(code_files := _omit_reader_files(find_code_files(spec, directory))),
+        code_digest=_pin_files(
+            code_files := _omit_reader_files(find_code_files(spec, directory)), record_key
+        ),
         submitted_files=record_submitted_files(spec, directory, set(code_files.values()), record_key),
     )
 
 
-def verify_code(spec: PipelineSpec, directory: Path | None) -> FileSnapshot:
+def adopt_digest_forms(
+    spec: PipelineSpec, earlier_specs: Iterable[PipelineSpec], record_key: bytes
+) -> PipelineSpec:
+    """Return `spec` with each digest in the form, plain or keyed, that one of `earlier_specs` has for it.
+
+    Versions are compared without the key, and an unchanged file may have other permissions by now.
+    """
+    forms = {
+        conceal_digest(digest, record_key): digest
+        for item in earlier_specs
+        for digest in (
+            item.code_digest,
+            *(stage.code_digest for stage in item.stages.values()),
+            *(stage.files_digest for stage in item.stages.values()),
+        )
+    }
+
+    def get_form(digest: str) -> str:
+        return forms.get(conceal_digest(digest, record_key), digest)
+
+    stages = {
+        key: replace(
+            stage, code_digest=get_form(stage.code_digest), files_digest=get_form(stage.files_digest)
+        )
+        for key, stage in spec.stages.items()
+    }
+    return replace(spec.replace_stages(stages), code_digest=get_form(spec.code_digest))
+
+
+def verify_code(spec: PipelineSpec, directory: Path | None, record_key: bytes = b"") -> FileSnapshot:
     """Blocks. Raise `InputError` unless the files match `code_digest`.
 
     Return the versions of those that `submitted_files` omits, since no record is compared with them.
@@ -82,6 +115,8 @@ def verify_code(spec: PipelineSpec, directory: Path | None) -> FileSnapshot:
         else "; restore its files, or run `skyledger pipeline update` with a new version"
     )
     digest = _hash_files(files)
+    if spec.code_digest.startswith(CONCEALED_PREFIX):
+        digest = conceal_digest(digest, record_key)
     # Digest versions other than 4 and 6 cover the files of readers that existed at submission.
     if digest != spec.code_digest and (files == all_files or _hash_files(all_files) != spec.code_digest):
         raise InputError(
@@ -128,7 +163,7 @@ def is_same_pipeline(
     if _encode_settings(spec, stored) != _encode_settings(stored, stored):
         return False
     try:
-        verify_code(stored, directory)
+        verify_code(stored, directory, record_key)
     except InputError:
         return False
     if not stored.has_records:
@@ -242,6 +277,14 @@ def _list_sources(top_module: ModuleSpec | None, module_name: str) -> dict[str, 
             files = list_visible_files(path if path.is_dir() else path.parent)
             return {f"{top_name}/{file.relative_to(root)}": file for file in files if file.suffix == ".py"}
     return {}
+
+
+def _pin_files(files: Mapping[str, Path], record_key: bytes) -> str:
+    """skyledger's own code is public, wherever it is installed."""
+    digest = _hash_files(files)
+    paths = (path for name, path in files.items() if not name.startswith("skyledger/"))
+    is_private = record_key and any(is_private_file(path.stat(), str(path)) for path in paths)
+    return conceal_digest(digest, record_key) if is_private else digest
 
 
 def _hash_files(files: Mapping[str, Path]) -> str:

@@ -2,10 +2,12 @@
 
 import enum
 import hashlib
+import re
 from collections.abc import Iterator, Sequence
 
 from skyledger.config.cluster import Role
 from skyledger.net.rpc import Method
+from skyledger.net.validation import REHEARSAL_ID_PREFIX
 from skyledger.protocol.files import FileRef, Message
 from skyledger.specs.pipeline import SYNTHETIC_MODULE, UNOBSERVED_ENVIRONMENT, PipelineSpec
 from skyledger.specs.reuse import Origin, ReuseSpec, StageName
@@ -14,15 +16,19 @@ from skyledger.specs.reuse import Origin, ReuseSpec, StageName
 SYNTHETIC_DIGEST = hashlib.sha256(SYNTHETIC_MODULE.encode()).hexdigest()
 MAX_CHECKED_RECORDS = 256  # In one `RecordCheck`.
 REUSE_QUERY_TIMEOUT_S = 120.0  # For workers to hash their files before a dry run.
+_REHEARSAL_PREFIXES = re.compile(rf"\A(?:{REHEARSAL_ID_PREFIX}\w+-)+")  # The original cluster's id follows.
 
 DigestKey = tuple[str, str, str]
 UseKey = tuple[str, str, str, str, str]
 
 
 def derive_record_key(cluster_id: str | None) -> bytes:
-    """Return the key of the hashes that conceal secrets in records. No release contains the random id."""
+    """Return the key of the hashes that conceal secrets in records. No release contains the random id.
+
+    A rehearsal has the key of the cluster whose records it has restored.
+    """
     assert cluster_id is not None, "a process learns the id from its registry leader's first reply"
-    return f"skyledger variables {cluster_id}".encode()
+    return f"skyledger variables {_REHEARSAL_PREFIXES.sub('', cluster_id)}".encode()
 
 
 class SoftwareUse(Message, frozen=True):

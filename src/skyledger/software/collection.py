@@ -177,7 +177,7 @@ class FactCollector:
 
     def add_bytecode(self, path: str, readable_path: str, *source_paths: str) -> None:
         if self.get_name(path):
-            value = hash_bytecode(readable_path, list(source_paths), self._context, self._hasher)
+            value = hash_bytecode(path, readable_path, list(source_paths), self._context, self._hasher)
             self.add_fact("bytecode", path, value)
 
     def add_empty_log(self, path: str) -> None:

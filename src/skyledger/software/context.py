@@ -36,7 +36,7 @@ class Context:
     environment: str | None = None  # Identifies the stage's declared `environment`.
     declared_variables: tuple[str, ...] = ()  # The stage's `variables`, which no fixed exclusion covers.
     concealed_digests: frozenset[str] = frozenset()  # Those in `submit`'s record.
-    has_narrow_concealment: bool = False  # See `is_private_file`.
+    has_narrow_concealment: bool = False  # See `is_owner_only_file`.
 
     def label_path(self, path: str) -> str:
         """Return the name of `path` in records, which does not change when its root moves."""

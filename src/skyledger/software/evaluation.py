@@ -12,7 +12,8 @@ from skyledger.software.context import Context
 from skyledger.software.databases import is_empty_log
 from skyledger.software.digests import BYTECODE_HEADER_BYTES, FileHasher
 from skyledger.software.exclusions import DISTRIBUTION_PATH, FIXED_EXCLUSIONS
-from skyledger.software.records import ABSENT, is_own_name
+from skyledger.software.privacy import is_owner_only_file, is_private_file
+from skyledger.software.records import ABSENT, CONCEALED_PREFIX, conceal_digest, is_own_name
 
 ACCESS_MODES = {"readable": os.R_OK, "writable": os.W_OK, "searchable": os.X_OK}
 # The entries that each kind of listing includes, by the end of their names.
@@ -31,7 +32,7 @@ JOB_DIRECTORY_PREFIX = "skyledger-job-"  # Also of the input cache, and of a for
 CACHE_FILE_NAME = re.compile(r"\.(?:pyc(?:\.\d+)?|nb[ic](?:\.tmp\.[\w-]+)?)\Z")
 HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
 MAX_LISTING_LENGTH = 16 << 10
-MAX_NARROWLY_CONCEALED_BYTES = 4 << 10
+_INSTALLED_PREFIXES = ("{prefix}/lib", "{prefix}/bin/", "{base_prefix}/lib", "{base_prefix}/bin/")
 
 
 def is_path_aspect(aspect: str) -> bool:
@@ -51,7 +52,7 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
                 if not stat.S_ISREG((status := os.stat(path)).st_mode) or is_empty_log(path):
                     return ABSENT
                 if aspect == "bytecode":
-                    return hash_bytecode(path, [], context, hasher)
+                    return hash_bytecode(path, path, [], context, hasher)
                 return encode_contents(hasher.hash_file(path).digest, status, path, context)
             case "type":
                 return describe_mode(os.stat(path).st_mode)
@@ -85,42 +86,44 @@ def evaluate_fact(aspect: str, path: str, context: Context, hasher: FileHasher) 
 
 def encode_contents(digest: str, status: os.stat_result, path: str, context: Context) -> str:
     """A release exports the value, and the plain digest of a password file would let a reader guess it."""
-    is_private = is_private_file(status, is_narrow=context.has_narrow_concealment)
-    if not (is_private or context.concealed_digests):
-        return digest
     if is_own_name(name := context.label_path(path)) and "/." not in name:  # `submit` omits hidden files.
         return context.encode_own_digest(digest)
-    return _compute_keyed_digest(digest, context) if is_private else digest
+    if context.has_narrow_concealment:
+        return _compute_keyed_digest(digest, context) if is_owner_only_file(status) else digest
+    return conceal_digest(digest, context.key) if _may_hold_password(status, path, context) else digest
 
 
-def hash_bytecode(path: str, source_paths: list[str], context: Context, hasher: FileHasher) -> str:
+def hash_bytecode(
+    path: str, readable_path: str, source_paths: list[str], context: Context, hasher: FileHasher
+) -> str:
     """Blocks. Bytecode has its source's constants, and keeps the mode that the source had at the time."""
-    digest = hasher.hash_file(path, BYTECODE_HEADER_BYTES).digest
-    statuses = map(os.stat, [path, *source_paths])
-    is_private = not context.has_narrow_concealment and any(map(is_private_file, statuses))
-    return _compute_keyed_digest(digest, context) if is_private else digest
+    digest = hasher.hash_file(readable_path, BYTECODE_HEADER_BYTES).digest
+    is_private = not context.has_narrow_concealment and (
+        _may_hold_password(os.stat(readable_path), path, context)
+        or any(_may_hold_password(os.stat(item), item, context) for item in source_paths)
+    )
+    return conceal_digest(digest, context.key) if is_private else digest
 
 
 def is_same_contents(first_value: str, second_value: str, context: Context) -> bool:
-    """A file's mode decides whether its digest is keyed."""
-    first_keyed, second_keyed = (_compute_keyed_digest(item, context) for item in (first_value, second_value))
-    return first_value in (second_value, second_keyed) or second_value == first_keyed
+    """A file's permissions decide whether its digest is keyed."""
+    first, second = (value.removeprefix(CONCEALED_PREFIX) for value in (first_value, second_value))
+    first_keyed, second_keyed = (_compute_keyed_digest(item, context) for item in (first, second))
+    return first in (second, second_keyed) or second == first_keyed
 
 
 def _compute_keyed_digest(digest: str, context: Context) -> str:
-    return hmac.digest(context.key, digest.encode(), "sha256").hex()
+    return conceal_digest(digest, context.key).removeprefix(CONCEALED_PREFIX)
 
 
-def is_private_file(status: os.stat_result, *, is_narrow: bool = False) -> bool:
-    """Whether it may hold a password.
-
-    A pipeline version that an earlier release pinned keeps the narrow rule, under which alone its records
-    are comparable without the key.
-    """
-    if is_narrow:
-        is_owner_only = not status.st_mode & (stat.S_IRGRP | stat.S_IROTH)
-        return 0 < status.st_size <= MAX_NARROWLY_CONCEALED_BYTES and is_owner_only
-    return status.st_size > 0 and not status.st_mode & stat.S_IROTH
+def _may_hold_password(status: os.stat_result, path: str, context: Context) -> bool:
+    """Two values of one file are comparable without the key only if all workers decide alike."""
+    name = context.label_path(path)
+    if is_own_name(name) and "/." in name:  # Sites compare it, and their directories have different modes.
+        return status.st_size > 0
+    if name.startswith(_INSTALLED_PREFIXES):  # Published packages, which are often under a private home.
+        return status.st_size > 0 and not status.st_mode & stat.S_IROTH
+    return is_private_file(status, path)
 
 
 def describe_error(error_number: int) -> str:

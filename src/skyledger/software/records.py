@@ -2,7 +2,7 @@
 
 | Aspect | Name | Value |
 | --- | --- | --- |
-| `content`, `bytecode` | A path | A SHA-256, keyed unless all may read it. It omits a `.pyc`'s header |
+| `content`, `bytecode` | A path | A SHA-256, keyed unless all can read it. It omits a `.pyc`'s header |
 | `type`, `size`, `link`, `target`, `readable`, `writable`, `searchable` | A path | What a call returned |
 | `empty` | A directory that a library may create | Whether it is absent or has no files |
 | `attributes` | A path | A keyed hash of its extended attributes in the user namespace |
@@ -102,7 +102,7 @@ class Record:
         return sorted((format_name(name), cause) for (aspect, name), cause in items if aspect == "opaque")
 
     def list_files(self) -> dict[str, str]:
-        """Return the SHA-256 of each file that was read, by its name."""
+        """Return the SHA-256, or the keyed digest, of each file that was read, by its name."""
         return {
             format_name(name): value
             for (aspect, name), value in self.facts.items()

@@ -1,5 +1,6 @@
 """Looks a file up in a record, for `trace --file`."""
 
+import re
 from typing import NamedTuple
 
 from skyledger.software.exclusions import FIXED_EXCLUSIONS, KERNEL_PATH
@@ -24,6 +25,8 @@ def search_record(record: Record, key: str) -> RecordSearch:
         for aspect, name in record.facts
         if name != OTHER_INPUTS_NAME
     )
+    if record.concealed_digests and re.fullmatch("[0-9a-f]{64}", key):  # A keyed digest may be that of `key`.
+        has_omissions = True
     return RecordSearch(
         files, not (has_omissions or KERNEL_PATH.match(key) or FIXED_EXCLUSIONS.find_pattern(key))
     )

@@ -78,7 +78,7 @@ class CampaignLoader:
         async with self._lock:
             if self._pipeline is None or self._pipeline.spec != spec:
                 self.restore_settings()
-                pipeline = await asyncio.to_thread(verify_pipeline, spec, allowed, directory)
+                pipeline = await asyncio.to_thread(verify_pipeline, spec, allowed, directory, variable_key)
                 observed = ObservedPipeline(**vars(pipeline))
                 await _load_observed_stages(observed, names, directory, variable_key, fork_server)
                 if allows_in_worker and not has_child_variables():

@@ -160,7 +160,7 @@ def mark_as_restored(disk: Disk, incarnation: int, *, rolls_back_ledger: bool) -
 def derive_rehearsal_id(cluster: ClusterConfig, origin_id: str) -> str:
     """All machines of a rehearsal get the same id without a message, and those at other addresses another."""
     digest = hashlib.sha256(f"{origin_id} {cluster.compute_digest()}".encode()).hexdigest()
-    return f"{REHEARSAL_ID_PREFIX}{digest[:16]}"
+    return f"{REHEARSAL_ID_PREFIX}{digest[:16]}-{origin_id}"  # See `derive_record_key`.
 
 
 def write_rehearsal_stamp(disk: Disk, stamp: Stamp, cluster_id: str) -> None:
