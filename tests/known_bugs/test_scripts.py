@@ -31,7 +31,7 @@ FINDINGS = {  # The slowest come first.
     "Q6": "records/cancel_lowers_stage_counts.py",
     "X6": "sites/other_operator_retires_drained_site.py",
     "L11": "clients/once_never_reports_failed_pilots.py",
-    "S8": "backups/rehearsal_reuses_no_result.py",
+    "S8": "campaigns/trial_file_refuses_main_release.py",
     "L10": "sites/ledger_only_table_crashes_rebuild.py",
     "Q7": "public/campaign_error_omits_stage_name.py",
 }
