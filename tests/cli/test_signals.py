@@ -18,7 +18,7 @@ def test_sigterm_cancels_a_submission_so_that_it_can_undo_its_pause(run_command,
             undo_pause()
             raise
 
-    undo_pause, client = mock.Mock(), mock.AsyncMock()
+    undo_pause, client = mock.Mock(), mock.AsyncMock(get_record_key=lambda: b"key")
     client.build_submission.return_value = mock.Mock(**{"spec.reuse": None}), b""
     replacements = {
         "commit_submission": wait_for_signal,

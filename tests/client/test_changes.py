@@ -54,6 +54,8 @@ def test_changed_section_is_refused_by_name(tmp_path, monkeypatch, capsys, old, 
     spec = SimpleNamespace(plan=None, reuse=None, shares=config.shares, policy=config.policy.build_spec())
     spec.succession_keys, spec.share = SuccessionKeys(None, ()), config.share
     client.get_records.return_value.spec = spec
+    client.get_records.return_value.list_pipelines = list
+    client.get_record_key = lambda: b"key"
     client.stores.read_file.return_value = encode_plan(build_plan(config))
     monkeypatch.setattr(connection, "open_operator", lambda *_: contextlib.nullcontext(client))
     for name, text in FILES.items():
