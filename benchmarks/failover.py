@@ -36,7 +36,8 @@ def enable_start_log(scenario: Scenario, log_directory: Path) -> Scenario:
     spec = resolve_pipeline(scenario.campaign.pipeline)
     overrides = {"start_log_directory": str(log_directory), "failure_rate": 0, "straggler_rate": 0}
     image, patch = wrap_stage(spec.image), wrap_stage(spec.patch)
-    return replace_pipeline(scenario, PipelineConfig(spec.version, image, patch, spec.parameters | overrides))
+    pipeline = PipelineConfig(spec.version, image, patch, parameters=spec.parameters | overrides)
+    return replace_pipeline(scenario, pipeline)
 
 
 async def kill_leader_under_load(scenario: Scenario, options: argparse.Namespace, directory: Path) -> Metrics:
