@@ -51,16 +51,10 @@ def test_split_frames_are_joined_after_any_segmentation(frames, offsets, max_fra
     assert not (decoder.part_bytes or decoder.transfer_call_id)
 
 
-@pytest.mark.parametrize(
-    ("sizes", "cause"), [([10, 10, 10], "message of 30 bytes exceeds"), ([9], "below the size")]
-)
-def test_parts_are_full_and_within_the_message_limit(monkeypatch, sizes, cause):
-    monkeypatch.setattr("skyledger.net.frames.MAX_FRAME_BYTES", 10)
+def test_parts_stay_within_the_message_limit(monkeypatch):
     monkeypatch.setattr("skyledger.net.frames.MAX_MESSAGE_BYTES", 25)
-    with pytest.raises(FrameError, match=cause):
-        FrameDecoder().decode_frames(
-            [encode_frames(Frame(FrameKind.PART, 1, b"", bytes(size)) for size in sizes)]
-        )
+    with pytest.raises(FrameError, match="message of 30 bytes exceeds"):
+        FrameDecoder().decode_frames([encode_frames([Frame(FrameKind.PART, 1, b"", bytes(10))] * 3)])
 
 
 @settings(deadline=None)

@@ -25,7 +25,7 @@ class FrameKind(enum.IntEnum):
     HELLO = 8  # The sender's `Hello`, which holds for its later frames.
     CANCEL = 9  # The caller no longer waits for this call id.
     CREDIT = 10  # Asks whether the server admits a large request to the named method. The body is its size.
-    PART = 11  # MAX_FRAME_BYTES of the body of the next frame of another kind, with that frame's call id.
+    PART = 11  # Leading bytes of the body of the next frame of another kind, with that frame's call id.
 
 
 _KINDS = {kind.value: kind for kind in FrameKind}
@@ -74,13 +74,16 @@ class FrameDecoder:
     def __init__(self) -> None:
         self._chunks: list[bytes] = []
         self._missing_bytes = HEADER.size
-        self._parts: list[memoryview] = []
-        self.part_bytes = 0
+        self._parts = bytearray()  # Views would keep whole input buffers alive.
         self.transfer_call_id: int | None = None  # Of an incomplete body of MIN_TRANSFER_BYTES or more.
 
     @property
     def has_partial_frame(self) -> bool:
         return bool(self._chunks or self._parts)
+
+    @property
+    def part_bytes(self) -> int:
+        return len(self._parts)
 
     def decode_frames(self, chunks: list[bytes]) -> list[Frame]:
         """Return the frames that `chunks` complete, or raise `FrameError`."""
@@ -105,7 +108,7 @@ class FrameDecoder:
                 continue
             if self._parts:
                 self._add_part(body)
-                body, self._parts, self.part_bytes = memoryview(b"".join(self._parts)), [], 0
+                body, self._parts = memoryview(bytes(self._parts)), bytearray()
             frames.append(Frame(kind, call_id, data[name_offset:body_offset], body))
             self.transfer_call_id = None
         self._chunks = [data[offset:]] if offset < len(data) else []
@@ -113,10 +116,9 @@ class FrameDecoder:
         return frames
 
     def _add_part(self, body: memoryview) -> None:
-        self.part_bytes += len(body)
+        self._parts += body
         if self.part_bytes > MAX_MESSAGE_BYTES:
             raise FrameError(f"message of {self.part_bytes} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")
-        self._parts.append(body)
 
 
 def _decode_header(data: bytes, offset: int) -> tuple[FrameKind, int, int, int]:
@@ -129,7 +131,6 @@ def _decode_header(data: bytes, offset: int) -> tuple[FrameKind, int, int, int]:
         )
     if kind not in _KINDS:
         raise FrameError(f"frame has unknown kind {kind}")
-    if body_size > MAX_FRAME_BYTES or (kind == FrameKind.PART and body_size < MAX_FRAME_BYTES):
-        cause = "exceeds the limit" if body_size > MAX_FRAME_BYTES else "is a PART below the size"
-        raise FrameError(f"frame body of {body_size} bytes {cause} of {MAX_FRAME_BYTES}")
+    if body_size > MAX_FRAME_BYTES:
+        raise FrameError(f"frame body of {body_size} bytes exceeds the limit of {MAX_FRAME_BYTES}")
     return _KINDS[kind], call_id, name_size, body_size
