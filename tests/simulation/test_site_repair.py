@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from skyledger.config.cluster import Role
 from skyledger.protocol.storage import Purpose
 from skyledger.protocol.store import ENSURE_BLOCK_REPLICAS
 from skyledger.release.waiting import publish_when_complete
@@ -70,6 +71,28 @@ def test_concurrent_repairs_are_proportional_to_the_stores(monkeypatch, store_co
         assert max(peak_counts.values()) == store_count
 
     monkeypatch.setattr("skyledger.registry.leader.receiving.REPAIRS_PER_STORE", 1)
+    run_test()
+
+
+def test_concurrent_checks_are_proportional_to_the_stores(monkeypatch):
+    @simulate_cluster(store_count=4, worker_count=1, pipeline={"job_seconds": 0.01})
+    async def run_test(cluster):
+        await cluster.submit_campaign()
+        await cluster.finish_campaign()
+        await asyncio.sleep(6)
+        running_counts = [0]
+
+        def observe_event(event):
+            if event.method is ENSURE_BLOCK_REPLICAS and cluster.hosts[event.target].site == LYRA:
+                running_counts.append(running_counts[-1] + (1 if event.kind == "request" else -1))
+
+        cluster.fabric.observers.append(observe_event)
+        cluster.list_hosts(LYRA, Role.STORE)[0].destroy()
+        await asyncio.sleep(15)
+        assert max(running_counts) == 3
+
+    monkeypatch.setattr("skyledger.registry.leader.auditing.AUDIT_CONCURRENCY", 1)
+    monkeypatch.setattr("skyledger.registry.leader.auditing.STORES_PER_GROUP", 2)
     run_test()
 
 

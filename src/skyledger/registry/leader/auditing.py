@@ -24,7 +24,9 @@ from skyledger.registry.replica_checks import CampaignAudit, CheckQueue
 from skyledger.system.events import EventSource
 
 AUDIT_INTERVAL_S = 1.0
-AUDIT_CONCURRENCY = 32  # For each `CheckQueue`.
+AUDIT_CONCURRENCY = 32  # For each `CheckQueue` and group of stores. Busy stores take 0.3 s for a check.
+STORES_PER_GROUP = 8
+MAX_AUDIT_CONCURRENCY = 256
 LOST_FILE_RETRY_S = 30.0
 REPORT_AUDIT_AFTER_S = 5.0  # A precautionary check that ends sooner is no problem.
 CONFIRMATION_INTERVAL_S = 30.0
@@ -76,6 +78,8 @@ class Auditor:
         self._observed: dict[str, _ObservedHoldings] = {}
         # Done jobs exist at this site only, so their repair must not wait for fetches over a slow link.
         self._urgent_queue, self._replica_queue = CheckQueue(), CheckQueue()
+        group_count = 1 + len(context.cluster.sites[context.site].stores) // STORES_PER_GROUP
+        self._concurrency = min(AUDIT_CONCURRENCY * group_count, MAX_AUDIT_CONCURRENCY)
         # An earlier leader may have seen a store change.
         self.has_store_changed = bool(self._tokens or context.machine.campaigns)
         self._missed_blocks: set[tuple[str, int]] = set()  # With the campaign's name.
@@ -340,7 +344,7 @@ class Auditor:
         ):
             if batch and self._context.is_current:
                 queue.add_blocks(audit, batch)
-                for _ in range(min(len(batch), AUDIT_CONCURRENCY - queue.consumer_count)):
+                for _ in range(min(len(batch), self._concurrency - queue.consumer_count)):
                     queue.consumer_count += 1
                     self._context.start_task(self._run_checks, queue)
         self.changed.emit()
