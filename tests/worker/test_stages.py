@@ -193,6 +193,35 @@ def test_survey_job_gets_its_inputs_in_bounded_requests(create_stage_site, monke
     assert max(sum(read.sizes) for read in list_pack_reads(site)) <= 2 * 64
 
 
+def test_survey_job_locates_its_inputs_with_one_call_for_each_store(create_stage_site):
+    async def run_campaign():
+        await run_stages(site, ["calibrate", "summarize"])
+        site.call_counts.clear()
+        await run_stages(site, ["fit"])
+
+    site = create_stage_site()
+    run_simulation(run_campaign())
+    store_count = len(site.cluster.sites["lyra"].stores)
+    assert site.call_counts[READ_LOCATIONS.name] <= store_count < len(site.plan.graph.stage_blocks["summarize"])
+
+
+@pytest.mark.parametrize("kind", [FileKind.MANIFEST, FileKind.PUBLISHED])
+def test_failed_call_for_several_blocks_reports_only_the_unreadable_one(create_stage_site, kind):
+    async def run_campaign():
+        await run_stages(site, ["calibrate", "summarize"])
+        for file in [file for file in site.files if (file.block, file.kind) == (lost_block, kind)]:
+            del site.files[file]
+        async with site.start_worker(1):
+            site.grant_lease(blocks["fit"][0])
+            await site.wait_until_idle()
+
+    site = create_stage_site()
+    blocks = site.plan.graph.stage_blocks
+    lost_block = blocks["summarize"][-1]
+    run_simulation(run_campaign())
+    assert [block for poll in site.polls for block in poll.unreadable_blocks] == [lost_block]
+
+
 def test_job_without_a_remaining_input_is_excluded_and_never_runs(create_stage_site):
     def exclude_first_exposure(job):
         if job.stage == "calibrate" and job.exposure_id == first_id:
