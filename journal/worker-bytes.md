@@ -59,9 +59,9 @@ Against b6e99315, alternately:
 - **The switch interval of 0.2 ms makes hashing threads thrash.** On one core, eight threads took 0.76 µs a hash, and one took 0.72.
 - **One hash of a whole pack could replace those of its values.** It would save 1 µs of 29 for each job, but nothing would then check a manifest's offsets. Not built.
 
-## The year with all but the batched locations
+## The year, before compressed rows and batched locations
 
-One run at c70afcc3, which has other changes too. All jobs were accepted at 608 s. `submit` took 23 s, one sampled worker had the plan 5 s later, and the fit's output 2 s after its first lease.
+One run at c70afcc3, which has changes to other parts too. All jobs were accepted at 608 s. `submit` took 23 s, one sampled worker had the plan 5 s later, and the fit's output 2 s after its first lease.
 
 The fit took 67 s instead of 40. The leader offered it to the youngest worker, and the slowest machine had started last. It spent 15 s on 7,187 calls for locations, and 22 s on fetching, with its one core saturated.
 
@@ -69,6 +69,6 @@ The fit took 67 s instead of 40. The leader offered it to the youngest worker, a
 
 - **The fit's 680 MB of inputs and locations pass through one core:** 11 s at 63 MB/s, and 5 s to expand, verify and spool them. Only fetching before the barrier would hide that.
 - **Followers.** In the first phase, each of Lyra's received 160 MB/s of rows, with its event loop 70% busy. The median machine of the three larger sites idled for a fifth of the time, mostly waiting for reports. At the smallest site it idled for 2%.
-  The rows are now 98% digests. A worker could also hand them to the store that seals them, which would spare the followers all sending.
+  Compression has since removed a fifth of those bytes, and 98% of the rest are digests. A worker could also hand them to the store that seals them, which would spare the followers all sending.
 - **Hashing** is a quarter of a worker's samples, and nearly all of it is the overhead of calls. Only native code would remove it.
 - **`coadd` and `force` fetch the same images,** usually on different machines. That is 850 bytes for each image.
