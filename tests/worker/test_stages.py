@@ -202,7 +202,9 @@ def test_survey_job_locates_its_inputs_with_one_call_for_each_store(create_stage
     site = create_stage_site()
     run_simulation(run_campaign())
     store_count = len(site.cluster.sites["lyra"].stores)
-    assert site.call_counts[READ_LOCATIONS.name] <= store_count < len(site.plan.graph.stage_blocks["summarize"])
+    assert (
+        site.call_counts[READ_LOCATIONS.name] <= store_count < len(site.plan.graph.stage_blocks["summarize"])
+    )
 
 
 @pytest.mark.parametrize("kind", [FileKind.MANIFEST, FileKind.PUBLISHED])
