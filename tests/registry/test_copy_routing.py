@@ -6,7 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from skyledger.protocol.ledger import Receipt
-from tests.ledger.fixtures import LYRA, WESTHAVEN
+from skyledger.protocol.sites import Offer
+from skyledger.registry.copy_routing import CopyRouter
+from skyledger.registry.outbound import Handoff
+from tests.ledger.fixtures import LYRA, WESTHAVEN, build_seal
 from tests.registry.test_checkpoints import PEERS, build_strip, seal_shards
 
 STEP_S = 0.5
@@ -71,3 +74,17 @@ def test_equal_links_carry_each_block_once(bytes_per_s):
 def test_stuck_transfers_on_both_links_do_not_defer_the_others_for_long():
     seconds, _ = run_handoffs(lambda _: dict.fromkeys(PEERS, 7e6), stuck_blocks=range(6))
     assert seconds < 2 * TOTAL_BYTES / 14e6
+
+
+def test_slow_link_gets_no_block_that_it_would_deliver_only_slightly_sooner():
+    router = CopyRouter(PEERS)
+    for now in range(5):
+        router.record_traffic(LYRA, 1_000_000 * now, 10**8, now)
+        router.record_traffic(WESTHAVEN, 8_000_000 * now, 10**8, now)
+    sites = [router.route_copy(BLOCK_BYTES, PEERS, 4) for _ in range(4)]
+    offer = Offer(replace(build_seal(0), published_bytes=BLOCK_BYTES), with_inputs=False)
+    for site in sites:
+        router.add_handoff(Handoff(offer, site, False, 4, is_movable=True))
+    # The fast link delivers one more block every 1.25 s, and the slow one needs 10 s for its first.
+    later_sites = [router.route_copy(BLOCK_BYTES, PEERS, 4) for _ in range(8)]
+    assert (sites, later_sites) == ([WESTHAVEN] * 4, [None] * 7 + [LYRA])

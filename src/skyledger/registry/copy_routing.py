@@ -20,7 +20,9 @@ SATURATION_LIFETIME_S = 30.0
 MAX_QUEUE_S = 4.0  # Covers the age of a report, and the round trips before a transfer starts.
 MAX_DEFERRAL_S = 10.0  # Since a link's last large offer. Its queue may be a transfer that is stuck.
 HANDOFF_LATENCY_S = 1.5
-MIN_HEDGE_SPEEDUP = 2.0
+MIN_HEDGE_SPEEDUP = 1.5
+SLOW_LINK_RATIO = 0.5  # To the rate of the fastest link.
+SLOW_LINK_MARGIN = 1.4  # Exceeds the rates' noise. An error costs many more seconds on a slow link.
 MAX_SLOW_HANDOFF_S = 60.0  # An older one is hedged even on a busy link, since its shard's acceptance waits.
 MIN_BYTES_PER_S = 1.0
 
@@ -104,14 +106,21 @@ class CopyRouter:
 
         The link to one of `sites` is saturated. Small offers overtake large ones, and are never deferred.
         """
-        site = min(sites, key=lambda item: self._estimate_seconds(item, size, sites, now))
+        rates = {site: self._get_rate(site, sites, now) for site in sites}
+        slow_rate = SLOW_LINK_RATIO * max(rates.values())
+
+        def estimate_cost(site: str) -> float:
+            margin = SLOW_LINK_MARGIN if rates[site] < slow_rate else 1.0
+            return margin * self._estimate_seconds(site, size, sites, now)
+
+        site = min(sites, key=estimate_cost)
         queue = self._queues[site]
         if size < SMALL_FILE_BYTES:
             return site
         if now - queue.filled_at > MAX_DEFERRAL_S and not queue.deferred_bytes:
             queue.stuck_bytes = queue.queued_bytes
         waiting_bytes = queue.queued_bytes - queue.stuck_bytes + queue.deferred_bytes
-        if waiting_bytes > MAX_QUEUE_S * self._get_rate(site, sites, now):
+        if waiting_bytes > MAX_QUEUE_S * rates[site]:
             queue.deferred_bytes += size
             return None
         return site
