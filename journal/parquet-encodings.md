@@ -35,6 +35,7 @@ So a catalog grows by 24 to 33%, in stores and on links too, and a manifest by 3
 
 **Rejected.** Compact leaves, with every partition derived: stores and links would keep their size, but the export of a wide catalog, whose partitions
 are its leaves, would hold each row twice. That remains the way to regain the bytes for narrow catalogs, whose leaves are merged anyway.
+[It was built later](full-links.md), for leaves of at most 4 MiB.
 
 **Earlier data.** `has_plain_encoding` in `index/collection.json` is false in earlier releases, so their derived files keep their bytes. A new release may have
 earlier leaves, from reuse or from before an upgrade. Publication finds one by its footer, and then derives all of that table's partitions. Manifests that
