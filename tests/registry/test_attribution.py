@@ -371,5 +371,6 @@ def test_probes_skip_only_as_many_excluded_jobs_as_an_accepted_block_has():
 
     assert collect_probed_jobs() == {0, 1, 2, 3}
     probes.record_exclusion(1, BitMap([2]))
-    probes.record_exclusion(1, BitMap([3]))
     assert collect_probed_jobs() == {0, 1, 3}
+    probes.record_exclusion(1, BitMap([3]))  # The first may have been a passing fault of the machine.
+    assert collect_probed_jobs() == {0, 1, 2}

@@ -1,6 +1,7 @@
 """Finds jobs that have succeeded, and that a worker can run again to test its machine (R20)."""
 
 import itertools
+from collections import deque
 from collections.abc import Iterator
 
 from pyroaring import BitMap
@@ -17,13 +18,13 @@ class ProbeSelector:
         self._candidates: dict[str, list[tuple[int, BitMap]]] = {}  # A cache by stage.
         self._probe_count = 0
         self._lost_inputs: set[int] = set()  # Accepted blocks whose INPUT packs this site cannot restore.
-        self._excluded_jobs: dict[int, BitMap] = {}  # By accepted block, as probes have found them.
+        self._excluded_jobs: dict[int, deque[int]] = {}  # By accepted block, as probes have found them.
 
     def record_exclusion(self, block: int, jobs: BitMap) -> None:
-        """A broken machine may exclude any job, so believe no more exclusions than the block has."""
-        seal, known_jobs = self._campaign.ledger.records[block].seal, self._excluded_jobs.get(block, BitMap())
-        if seal and len(known_jobs) < seal.excluded_job_count:
-            self._excluded_jobs[block] = known_jobs | jobs
+        """A broken machine may exclude any job, so believe only the latest, and as many as the block has."""
+        if (seal := self._campaign.ledger.records[block].seal) and seal.excluded_job_count:
+            known_jobs = self._excluded_jobs.setdefault(block, deque(maxlen=seal.excluded_job_count))
+            known_jobs.extend(jobs - BitMap(known_jobs))
             self.clear_cache()
 
     def record_lost_input(self, block: int) -> None:
@@ -87,6 +88,6 @@ class ProbeSelector:
                 and 2 * record.seal.excluded_job_count <= job_count
                 and self.can_rerun(block)
             ):
-                jobs = BitMap(range(job_count)) - self._excluded_jobs.get(block, BitMap())
+                jobs = BitMap(range(job_count)) - BitMap(self._excluded_jobs.get(block, ()))
                 if jobs := campaign.remove_excluded_jobs(block, jobs):
                     yield block, jobs
