@@ -1,7 +1,12 @@
 """A job goes to a worker that has time to finish it, at another site if necessary."""
 
+import pytest
+from msgspec.structs import replace
+
 from skyledger.protocol.records import MoveReason
 from skyledger.protocol.resources import Resources
+from skyledger.protocol.work import DurationSample
+from skyledger.registry.scheduling.leases import COHORT_S, SHORT_JOBS_PER_RANK
 from tests.ledger.fixtures import BORDER, CAMPAIGN, I0, I1, LYRA, P1
 from tests.registry import test_reassignment
 from tests.registry.fixtures import SiteHarness
@@ -65,6 +70,20 @@ def test_a_released_job_goes_to_the_youngest_idle_worker():
     leader.machine.campaigns[CAMPAIGN].scheduler.queue.withhold_blocks(frozenset())
     leader.machine.offer_work(0.0)
     assert list(leader.send_batch()) == ["young"]
+
+
+@pytest.mark.parametrize(("joined_at", "expected_worker"), [(1.0, "fast"), (COHORT_S, "young")])
+def test_a_released_job_goes_to_the_fastest_worker_of_the_youngest_cohort(joined_at, expected_worker):
+    leader = Leader()
+    leave_one_job(leader.site)
+    queue = leader.machine.campaigns[CAMPAIGN].scheduler.queue
+    queue.withhold_blocks(frozenset([I1]))
+    poll, samples = leader.build_poll("fast", 1), (DurationSample(I0, 1e-4, SHORT_JOBS_PER_RANK),)
+    assert leader.send_batch(replace(poll, request=replace(poll.request, samples=samples))) == {}
+    assert leader.send_batch(leader.build_poll("young", 1), now=joined_at) == {}
+    queue.withhold_blocks(frozenset())
+    leader.machine.offer_work(joined_at)
+    assert list(leader.send_batch(now=joined_at)) == [expected_worker]
 
 
 def test_a_retry_does_not_wait_for_a_machine_whose_time_limit_is_too_short():

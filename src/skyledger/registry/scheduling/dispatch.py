@@ -182,6 +182,7 @@ class DispatchMachine:
                 assert worker.last_poll is not None
                 state = campaign.leases.update_worker(campaign.select_part(worker.last_poll), math.inf)
                 state.deadline, state.join_index = worker.deadline, worker.join_index
+                state.cohort_index = worker.cohort_index
                 if worker.late_since is not None:
                     campaign.leases.mark_late(state, worker.late_since)
             states.append((campaign, state))

@@ -10,15 +10,20 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from skyledger.protocol.resources import NO_RESOURCES, Resources, count_concurrent_jobs
-from skyledger.protocol.work import Backlog, PollRequest
+from skyledger.protocol.work import Backlog, DurationSample, PollRequest
 from skyledger.registry.scheduling.evidence import WorkerEnvironmentTable
 from skyledger.registry.scheduling.sessions import Session
 
 # One process prepares the inputs and encodes the results of all its slots. With this many, that limits a
 # burst of jobs sooner than the slots do (journal/stage-scheduling.md).
 MIN_LARGE_SLOT_COUNT = 512
+COHORT_S = 30.0  # Workers that join within this time of a cohort's first one count as equally young.
+# The number of finished jobs shows a machine's speed only if they are short, and many.
+MAX_SHORT_JOB_S = 0.01
+SHORT_JOBS_PER_RANK = 10_000
 
 WorkerCondition = tuple[str | None, str | None]  # A worker's `problem` and `pipeline_version`.
+OfferRank = tuple[float, int, int, int, int]
 
 _get_profile = attrgetter(
     "slot_count",
@@ -66,6 +71,8 @@ class WorkerState(_Untracked):
     name: str
     machine: str
     join_index: int  # A worker that joins later has a higher index.
+    cohort_index: int = 0  # Likewise.
+    short_job_count: int = 0  # Finished ones.
     last_join_index: int = 0  # The highest `join_index` of any worker at this worker's latest poll.
     last_lease_id: int = 0
     deadline: float = math.inf  # The time of the worker's time limit.
@@ -104,12 +111,17 @@ class WorkerState(_Untracked):
         return self.slot_count >= MIN_LARGE_SLOT_COUNT
 
     @property
-    def offer_rank(self) -> tuple[float, int, int]:
+    def offer_rank(self) -> OfferRank:
         """Work goes first to the lowest rank: the latest deadline, and then the youngest worker.
 
-        Large workers take turns instead.
+        Large workers take turns instead. Within a cohort the fastest comes first, as the slowest joins last.
         """
-        return -self.deadline, self.last_lease_id if self.is_large else 0, -self.join_index
+        turn, speed = self.last_lease_id if self.is_large else 0, self.short_job_count // SHORT_JOBS_PER_RANK
+        return -self.deadline, turn, -self.cohort_index, -speed, -self.join_index
+
+    def record_sample(self, sample: DurationSample) -> None:
+        if sample.slot_seconds < MAX_SHORT_JOB_S:
+            self.short_job_count += sample.job_count
 
 
 class _BlockLeases:
@@ -145,7 +157,8 @@ class LeaseTable:
         self.machines_by_size: defaultdict[Resources, Counter[str]] = defaultdict(Counter)
         self.has_restricted_workers = False  # A worker that runs only some stages has polled.
         self.last_lease_id = 0
-        self._join_count = 0
+        self._join_count = self._cohort_count = 0
+        self._cohort_ends_at = -math.inf
         self._latest_starts: dict[tuple[str, str], WorkerState] = {}  # By `restart_key`.
         self.usable_workers: dict[str, int] = {}  # The slot count of each worker with slots and no `problem`.
         self.total_slot_count = 0  # This and `_idle_slot_count` are totals over `usable_workers`.
@@ -188,7 +201,10 @@ class LeaseTable:
             self.has_restricted_workers = True
         if (worker := self.workers.get(request.worker)) is None:
             self._join_count += 1
-            worker = WorkerState(request.worker, request.machine or request.worker, self._join_count)
+            if sent_at >= self._cohort_ends_at:
+                self._cohort_count, self._cohort_ends_at = self._cohort_count + 1, sent_at + COHORT_S
+            machine = request.machine or request.worker
+            worker = WorkerState(request.worker, machine, self._join_count, self._cohort_count)
             self.workers[worker.name] = self.machines.setdefault(worker.machine, {})[worker.name] = worker
             self._latest_starts[worker.restart_key] = worker
             self.machines_by_size[request.resources][worker.machine] += 1

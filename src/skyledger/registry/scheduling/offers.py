@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from skyledger.protocol.resources import Resources
 from skyledger.protocol.work import Lease, PollReply, PollRequest
 from skyledger.registry.campaign import SiteCampaign
-from skyledger.registry.scheduling.leases import LeaseTable, WorkerState
+from skyledger.registry.scheduling.leases import LeaseTable, OfferRank, WorkerState
 from skyledger.registry.scheduling.scheduler import Scheduler
 
 
@@ -21,7 +21,7 @@ class CampaignDispatch:
         self.announced_version: str | None = None
         self.withholds_surplus = False  # It withholds the blocks that a drain gives away.
         # The workers whose open polls found nothing to lease: for each size, a heap by `offer_rank`.
-        self._idle_workers: dict[Resources, list[tuple[tuple[float, int, int], WorkerState]]] = {}
+        self._idle_workers: dict[Resources, list[tuple[OfferRank, WorkerState]]] = {}
 
     def select_part(self, request: PollRequest) -> PollRequest:
         """Return what `request` says about this campaign, which the worker may not know yet."""

@@ -100,6 +100,7 @@ class Scheduler:
 
     def record_samples(self, worker: WorkerState, samples: Sequence[DurationSample]) -> None:
         for sample in samples:
+            worker.record_sample(sample)
             self.durations.add_sample(sample)
             self.throughput.add_sample(sample)
             self.attributor.record_success(worker, sample)
