@@ -59,9 +59,25 @@ Changes 1 to 4 were measured only together. By the profiles, the pace gave about
 On real processes with five cores, 82 one-slot workers and jobs of 0.08 s, the pace alone gave makespans of 41.9 and 41.7 s against 48.3 and 47.4 s, in alternating runs.
 The registry nodes used 52 CPU-seconds instead of 69. All four releases verified.
 
+## On 260 machines
+
+One run with changes 1 to 7 had all jobs accepted at 608 s, and no election without a fault. It had other changes too, and other faults than the run of 695 s.
+
+- In the third phase three sites did 7,200 to 7,800 jobs a second for each machine, at 37, 50 and 74 machines. The site with 87 did 4,100. It had lost a registry node by mistake, so its leader also took half of all spooled rows.
+- The leaders' main threads still used 0.55 to 0.87 cores. Polls and leases were only 6% of their samples. TLS, sockets and Raft's wake-ups of other threads were about a third, and reports and status a tenth. The model has none of the first.
+- In the first phase the workers of three sites waited for reports in 36 to 53% of their samples. The followers then wrote up to 160 MB/s of spooled rows, and two of them lost over two cores to their hosts.
+- The fit and the last `summarize` leases ran on the slowest machines, because work goes to the youngest idle worker, and a slow machine starts last.
+
+So two more changes followed:
+
+8. **Polls every 0.7 s, and commits every 60 ms** at the slowest pace, since messages cost more than decisions. A site's report is reused for 0.35 s. The model has 25% fewer polls, and the same CPU time within its noise.
+   On four cores with 82 workers the makespans were 46.3 and 43.8 s against 43.8 and 45.7, and the registry nodes used 50 and 46 CPU-seconds against 50 and 54. So no gain is shown there.
+9. **Among workers that joined within 30 s, the one with the most finished short jobs gets an offer first.** Only a unit test covers this; one machine has no slow workers to measure it with.
+
 ## Why so much was rebalanced, and why `summarize` was late
 
 Without overload the model moves 4M of the first phase's 418M jobs, and with it 48M. A saturated leader makes the largest site slower for each slot, so its work really has to move. The rebalancer was not changed.
+The run above moved 216M: 66M when a fenced site returned, 89M in the third phase, most of it away from the site that lacked a registry node, and 33M at that phase's start.
 With overload, `summarize` also outlasted `calibrate` by about 15 s, while only the leader that owns the fit was busy. That is the quadratic barrier check. Whether it explains all of the 112 s on real machines is not known.
 
 ## What stands in the way
@@ -69,4 +85,4 @@ With overload, `summarize` also outlasted `calibrate` by about 15 s, while only 
 - The profile is flat again. No function has more than 4%. Polls and leases are a third, and an overloaded leader spends about 40% on costs that do not shrink with the rate: site reports, stores' heartbeats, status and the choice of checkpoints.
 - Each block is still its own seal, offer, fetch and receipt. Batching them needs a new protocol between sites, and was not tried.
 - With stores that take about a second for each call, the largest site reaches `max_unaccepted_jobs` (20M) for about 40 s early in the third phase, and half of its slots idle.
-- A poll interval of 0.9 s would save about another tenth. It was not tried, because a longer queue at each of four chained stages adds to those unaccepted jobs.
+- Slower heartbeats and longer held polls were not tried: a connection with an open call sends a ping after 0.5 s of silence, which would replace many of the saved messages.

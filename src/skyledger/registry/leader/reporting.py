@@ -29,7 +29,9 @@ from skyledger.registry.scheduling.leases import LeaseTable
 from skyledger.system.clock import get_time
 
 MAX_PROBLEMS_PER_SOURCE = 32
-MAX_REPORT_AGE_S = 0.2  # Below the peers' poll interval, so that each poll gets a new version.
+# Both are below the peers' poll interval, so that each poll gets a new version.
+MAX_REPORT_AGE_S = 0.2
+MAX_SLOW_PACE_REPORT_AGE_S = 0.35
 
 CampaignSource = Callable[[SiteReport], SiteReport]
 
@@ -102,7 +104,8 @@ class Reporter:
         )
         # An operator's certificate is in use only while the command runs.
         has_new_warning = self._context.network.expiry_tracker.warned_at >= self._built_at
-        if has_new_owners or has_new_warning or get_time() - self._built_at > MAX_REPORT_AGE_S:
+        max_age_s = MAX_SLOW_PACE_REPORT_AGE_S if self._dispatcher.pace.poll_delay_s else MAX_REPORT_AGE_S
+        if has_new_owners or has_new_warning or get_time() - self._built_at > max_age_s:
             self.refresh_report()
         reports = self._peers.get_reports() | {self._context.site: AgedReport(self._report, 0.0)}
         reports = {site: reports[site] for site in self._context.cluster.sites}

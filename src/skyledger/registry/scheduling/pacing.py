@@ -8,13 +8,12 @@ from typing import NamedTuple
 
 HORIZON_S = 0.5
 SHORT_JOB_S = 0.1  # A worker with shorter jobs polls at this interval, unless its leader adds a delay.
-TARGET_POLLS_PER_S = 160  # For a whole site.
-MAX_POLL_INTERVAL_S = 0.5
+MAX_UNDELAYED_WORKERS = 16
+POLL_DELAY_PER_WORKER_S = 0.012  # For each further one.
+MAX_POLL_DELAY_S = 0.6
 MAX_RUNNABLE_SHARE = 0.1  # The poll interval, as a fraction of the site's runnable time.
-# A worker is refilled below 1.75 horizons, so it has more jobs left when a delayed poll arrives, not fewer.
-HORIZON_TO_DELAY_RATIO = 1.25
-COMMITS_PER_POLL_DELAY = 16
-SCAN_TO_POLL_DELAY_RATIO = 2.0
+COMMITS_PER_POLL_DELAY = 10
+SCAN_TO_POLL_DELAY_RATIO = 1.5
 
 
 class Pace(NamedTuple):
@@ -22,7 +21,8 @@ class Pace(NamedTuple):
 
     @property
     def horizon_s(self) -> float:
-        return HORIZON_S + HORIZON_TO_DELAY_RATIO * self.poll_delay_s
+        """A worker is refilled below 1.75 horizons, so a delayed poll leaves it more jobs, not fewer."""
+        return HORIZON_S + self.poll_delay_s
 
     @property
     def commit_interval_s(self) -> float:
@@ -39,5 +39,5 @@ def choose_pace(worker_count: int, runnable_s: float, mean_job_s: float) -> Pace
     """`runnable_s` is how long the unleased jobs would fill all slots, and `mean_job_s` is their mean."""
     if mean_job_s > SHORT_JOB_S:  # Each poll then frees a slot.
         return Pace()
-    interval_s = min(worker_count / TARGET_POLLS_PER_S, MAX_RUNNABLE_SHARE * runnable_s, MAX_POLL_INTERVAL_S)
-    return Pace(max(0.0, interval_s - SHORT_JOB_S))
+    fleet_delay_s = POLL_DELAY_PER_WORKER_S * (worker_count - MAX_UNDELAYED_WORKERS)
+    return Pace(max(0.0, min(fleet_delay_s, MAX_RUNNABLE_SHARE * runnable_s - SHORT_JOB_S, MAX_POLL_DELAY_S)))
