@@ -7,6 +7,7 @@ import pytest
 
 from skyledger.plan.builder import build_plan
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.job_inputs import compute_exposure_inputs
 from skyledger.specs.stages import Dimension
 from tests.plan.stage_plans import SMALL_SURVEY, build_stage_plan, parse_campaign
 
@@ -146,10 +147,9 @@ def test_edges_are_local_only_inside_a_phase():
 @pytest.mark.parametrize("survey", [SMALL_SURVEY, FULL_CAMERA_SURVEY], ids=["small", "full_camera"])
 def test_exposure_blocks_have_the_same_inputs_together_as_alone(survey):
     plan = build_stage_plan(survey=survey)
-    blocks, joint, single = plan.graph.stage_blocks["summarize"][1:], PlanExpander(plan), PlanExpander(plan)
+    blocks, expander = plan.graph.stage_blocks["summarize"][1:], PlanExpander(plan)
     assert len(blocks) > 1
-    joint.cache_exposure_inputs(blocks, "calibrate")
-    for block in blocks:
-        actual, expected = (expander.expand_inputs(block, "calibrate") for expander in (joint, single))
+    for block, actual in zip(blocks, compute_exposure_inputs(expander, blocks, "calibrate"), strict=True):
+        expected = expander.expand_inputs(block, "calibrate")
         for name in ("block", "job", "offsets", "rows"):
             assert np.array_equal(getattr(actual, name), getattr(expected, name))

@@ -59,3 +59,18 @@ def test_tasks_grow_until_each_store_has_one(block_count, expected_size):
     seal = SimpleNamespace(manifest=SimpleNamespace(size=1))
     blocks = [AcceptedBlock(block, seal, SITES[:2]) for block in range(block_count)]
     assert max(map(len, split_blocks(FakeStores(), blocks, 4, 16))) == expected_size  # It has six stores.
+
+
+def test_store_gets_a_second_attempt_only_after_a_success_and_never_of_the_same_task():
+    queue = TaskQueue({"lyra": ["store"]}, attempts_per_store=2)
+    for _ in range(3):
+        queue.add_task(1, {"lyra": ["store"]})
+    (first,) = queue.start_attempts(0)
+    queue.record_success(first, 1)
+    second, third = queue.start_attempts(1)
+    queue.record_failure(second, 2)
+    assert list(queue.start_attempts(100)) == []
+    queue.record_success(third, 100)
+    (repeated,) = queue.start_attempts(100)
+    assert repeated.task_index == second.task_index
+    assert list(queue.start_attempts(10_000)) == []

@@ -5,6 +5,8 @@ from unittest import mock
 
 import pytest
 
+from skyledger.plan import job_inputs
+from skyledger.plan.exposure_images import locate_exposure_images
 from skyledger.release.publish import publish_release
 from skyledger.release.sources import StoreSource
 from skyledger.release.verification import assignment
@@ -56,3 +58,12 @@ def test_task_reads_the_manifests_of_all_stages_at_once():
 
     assert asyncio.run(verify()).problems == []
     assert max(stage_counts) >= 6
+
+
+def test_exposure_inputs_are_located_once_even_if_no_cache_holds_them(monkeypatch):
+    campaign = build_stage_campaign()
+    asyncio.run(publish_release(campaign))
+    monkeypatch.setattr("skyledger.plan.expansion._MAX_CACHED_INPUTS", 1)
+    with mock.patch.object(job_inputs, "locate_exposure_images", wraps=locate_exposure_images) as locate:
+        assert asyncio.run(verify_stored_release(campaign))[0].problems == []
+    assert len(campaign.plan.graph.stage_blocks["summarize"]) > locate.call_count == 1

@@ -1,6 +1,6 @@
 """Recomputes the `input_count` and `input_digest` of a block's jobs from the manifests that it reads."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,15 +15,15 @@ LocationReader = Callable[[int, Sequence[str]], OutputLocations]
 
 
 def hash_block_inputs(
-    expander: PlanExpander, block: int, read_locations: LocationReader
+    expander: PlanExpander, block: int, read_locations: LocationReader, expanded: Mapping[str, JobInputs] = {}
 ) -> tuple[NDArray[np.int64], Digests, NDArray[np.bool_]]:
     """Return both columns, and whether each job lacks a remaining input from some source (R23.4).
 
-    The stage of `block` must have a source.
+    The stage of `block` must have a source. `expanded` has the inputs that the caller knows, by source.
     """
     graph = expander.plan.graph
     sources = [
-        _hash_source(expander.expand_inputs(block, source), names, read_locations)
+        _hash_source(expanded.get(source) or expander.expand_inputs(block, source), names, read_locations)
         for source, names in expander.plan.pipeline.get_inputs(graph.get_stage_name(block)).items()
     ]
     lacks_input = np.zeros(graph.job_counts[block], np.bool_)

@@ -1,7 +1,7 @@
 """Expands blocks to jobs and shards to patch inputs, identically on every machine (R1)."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -15,7 +15,7 @@ from skyledger.plan.candidates import CandidateFinder
 from skyledger.plan.classification import OTHER_BLOCK, ImageClassifier
 from skyledger.plan.footprints import Footprints, project_in_chunks
 from skyledger.plan.images import ImageColumns, describe_images
-from skyledger.plan.job_inputs import JobInputs, compute_exposure_inputs, compute_job_inputs
+from skyledger.plan.job_inputs import JobInputs, compute_job_inputs
 from skyledger.plan.job_keys import JobKeys, list_patch_bands
 from skyledger.plan.plan import Plan
 from skyledger.specs.stages import Dimension
@@ -102,12 +102,6 @@ class PlanExpander:
             if (block, source) not in self._inputs:
                 self._inputs[block, source] = compute_job_inputs(self, block, source)
             return self._inputs[block, source]
-
-    def cache_exposure_inputs(self, blocks: Sequence[int], source: str) -> None:
-        """Prepare `expand_inputs` for adjacent exposure `blocks`, which share most of the work."""
-        with self._input_lock:
-            for block, inputs in zip(blocks, compute_exposure_inputs(self, blocks, source), strict=True):
-                self._inputs[block, source] = inputs
 
     @cached_property
     def _exposure_jobs(self) -> tuple[IntArray, IntArray]:

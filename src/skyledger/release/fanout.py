@@ -52,10 +52,11 @@ async def run_store_tasks(
     stale_sites: list[str],
     timeout_s: float,
     prepare_request: Callable[[RequestT, StoreClient], RequestT] = lambda request, _: request,
+    attempts_per_store: int = 1,
 ) -> None:
     """Call `handle_reply(store, reply)` once per task. Raises the `RpcError` of one that keeps failing."""
     ordered = sorted(tasks, key=lambda task: -task.cost)
-    queue = _build_queue(stores, ordered, stale_sites)
+    queue = _build_queue(stores, ordered, stale_sites, attempts_per_store)
     calls: dict[asyncio.Task[ReplyT | RpcError], Attempt] = {}
     finished: asyncio.Queue[asyncio.Task[ReplyT | RpcError]] = asyncio.Queue()
 
@@ -86,10 +87,13 @@ async def run_store_tasks(
         await asyncio.gather(*calls, return_exceptions=True)
 
 
-def _build_queue(stores: StoreClient, tasks: list[StoreTask[RequestT]], stale_sites: list[str]) -> TaskQueue:
+def _build_queue(
+    stores: StoreClient, tasks: list[StoreTask[RequestT]], stale_sites: list[str], attempts_per_store: int
+) -> TaskQueue:
     queue = TaskQueue(
         {site: stores.cluster.list_nodes(site, Role.STORE) for site in (stores.site, *stores.cluster.sites)},
         stale_sites=stale_sites,
+        attempts_per_store=attempts_per_store,
     )
     for task in tasks:
         # A rebuild can leave a block without holders. Any store can then report its files as lost.

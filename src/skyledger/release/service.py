@@ -44,7 +44,7 @@ from skyledger.release.verification.shard import verify_shard
 from skyledger.store.client import StoreClient
 from skyledger.system.clock import get_time
 
-MAX_CONCURRENT_TASKS = 2  # An operator's command sends one at a time. Each may take a few hundred MB.
+MAX_CONCURRENT_TASKS = 2  # Each may take a few hundred MB.
 PLAN_LIFETIME_S = 60.0  # A plan is evicted this long after its last use.
 
 
@@ -61,6 +61,7 @@ class ReleaseService:
         self._build_lock = asyncio.Lock()  # A build awaits tasks on this store, so it takes no slot.
         self._comparison = RunningComparison(stores)
         self._plan_lock = asyncio.Lock()
+        self._check_lock = asyncio.Lock()
         self._expanders: TTLCache[FileRef, PlanExpander] = TTLCache(1, PLAN_LIFETIME_S, get_time)
 
     def register_handlers(self, network: Network) -> None:
@@ -113,7 +114,8 @@ class ReleaseService:
     async def _verify_shard(self, _caller: Identity, request: AuditRequest) -> AuditResult:
         async with self._task_slots:
             expander = await self._load_expander(request.plan)
-            return await verify_shard(StoreSource(self._stores, request.blocks), expander, request.audit)
+            source = StoreSource(self._stores, request.blocks)
+            return await verify_shard(source, expander, request.audit, self._check_lock)
 
     async def _load_expander(self, file: FileRef) -> PlanExpander:
         async with self._plan_lock:

@@ -1,6 +1,6 @@
 """Decides which store runs which task: largest first, near its data, and elsewhere if it fails or is slow."""
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -36,15 +36,23 @@ class _Task:
 
 
 class TaskQueue:
-    """Each store runs one attempt at a time."""
+    """A store runs `attempts_per_store` attempts at a time if its last one succeeded, and otherwise one."""
 
-    def __init__(self, stores: Mapping[str, Sequence[str]], stale_sites: Collection[str] = ()) -> None:
+    def __init__(
+        self,
+        stores: Mapping[str, Sequence[str]],
+        stale_sites: Collection[str] = (),
+        attempts_per_store: int = 1,
+    ) -> None:
         """`stores` has each site's stores, with the preferred site first."""
         self.remaining_count = 0
         self._stale_sites = stale_sites
         self._tasks: list[_Task] = []
         self._running: dict[_Task, None] = {}
-        self._idle = {site: dict.fromkeys(names) for site, names in stores.items()}
+        self._attempts_per_store = attempts_per_store
+        self._attempt_counts: Counter[str] = Counter()  # Running, by store.
+        self._working_stores: set[str] = set()  # Their last attempt succeeded.
+        self._idle = {site: dict.fromkeys(names) for site, names in stores.items()}  # They can take one more.
         self._failed_attempts: list[Attempt] = []  # The attempts whose stores are not idle again yet.
         self._failed_stores: set[str] = set()  # Their last attempt failed.
         self._timers: defaultdict[str, RetryTimer] = defaultdict(create_store_timer)
@@ -72,22 +80,27 @@ class TaskQueue:
             each for each in self._failed_attempts if not self._timers[each.store].is_waiting(now)
         ]:
             self._failed_attempts.remove(attempt)
-            self._idle[attempt.site][attempt.store] = None
+            self._offer_store(attempt.store, attempt.site)
         for site, idle in self._idle.items():
             while idle and (task := _find_pending_task(self._by_site[site], site)):
-                store = self._select_store(task, site)
+                store = self._select_store(task, idle)
                 if store not in task.holders:
                     task = _find_pending_task(self._by_store[store], site) or task
                 yield self._start_attempt(task, store, site, now)
         for task in [task for task in self._running if self._is_straggler(task, now)]:
-            if sites := [site for site in task.failure_counts if self._idle[site] and task.allows_site(site)]:
+            unused = {
+                site: [store for store in self._idle[site] if not self._attempt_counts[store]]
+                for site in task.failure_counts
+            }
+            if sites := [site for site in unused if unused[site] and task.allows_site(site)]:
                 site = min(sites, key=[attempt.site for attempt in task.attempts].count)
-                yield self._start_attempt(task, self._select_store(task, site), site, now)
+                yield self._start_attempt(task, self._select_store(task, unused[site]), site, now)
 
     def record_success(self, attempt: Attempt, now: float) -> bool:
         """Return whether this is the task's first result."""
         task = self._end_attempt(attempt)
-        self._idle[attempt.site][attempt.store] = None
+        self._working_stores.add(attempt.store)
+        self._offer_store(attempt.store, attempt.site)
         self._timers[attempt.store].record_success(now)
         self._failed_stores.discard(attempt.store)
         if task.is_done:
@@ -101,6 +114,8 @@ class TaskQueue:
     def record_failure(self, attempt: Attempt, now: float) -> bool:
         """Return whether the task has exhausted its attempts."""
         task = self._end_attempt(attempt)
+        self._working_stores.discard(attempt.store)
+        self._idle[attempt.site].pop(attempt.store, None)
         self._failed_attempts.append(attempt)
         self._timers[attempt.store].record_failure(now)
         self._failed_stores.add(attempt.store)
@@ -111,9 +126,12 @@ class TaskQueue:
             self._by_store[store].appendleft(task)
         return not task.is_done and not task.attempts and sum(task.failure_counts.values()) >= MAX_FAILURES
 
-    def _select_store(self, task: _Task, site: str) -> str:
+    def _offer_store(self, store: str, site: str) -> None:
+        if self._attempt_counts[store] < (self._attempts_per_store if store in self._working_stores else 1):
+            self._idle[site][store] = None
+
+    def _select_store(self, task: _Task, idle: Collection[str]) -> str:
         """A dead holder would delay each of its tasks by a connection's timeout."""
-        idle = self._idle[site]
         stores = (store for store in (*task.holders, *idle) if store in idle)
         return next((store for store in stores if store not in self._failed_stores), next(iter(idle)))
 
@@ -125,6 +143,8 @@ class TaskQueue:
 
     def _start_attempt(self, task: _Task, store: str, site: str, now: float) -> Attempt:
         del self._idle[site][store]
+        self._attempt_counts[store] += 1
+        self._offer_store(store, site)
         task.attempts.append(Attempt(task.index, store, site, now))
         self._running[task] = None
         return task.attempts[-1]
@@ -132,6 +152,7 @@ class TaskQueue:
     def _end_attempt(self, attempt: Attempt) -> _Task:
         task = self._tasks[attempt.task_index]
         task.attempts.remove(attempt)
+        self._attempt_counts[attempt.store] -= 1
         if not task.attempts:
             del self._running[task]
         return task

@@ -43,6 +43,7 @@ AUDIT_TIMEOUT_S = 6 * 3600.0
 # Costs in bytes of catalog that take as long to verify (journal/cluster-verification.md).
 COST_PER_MANIFEST_BYTE = 2
 COST_PER_SHARD = 8 << 20
+TASKS_PER_STORE = 2  # One computes while the other waits for its reads.
 
 
 class Progress(msgspec.Struct):
@@ -112,6 +113,7 @@ async def verify_stored_release(
             stale_sites=stale_sites,
             timeout_s=AUDIT_TIMEOUT_S,
             prepare_request=_sort_holders,
+            attempts_per_store=TASKS_PER_STORE,
         )
         auditor.check_totals()
         with compare_software(auditor.operations) as comparison:

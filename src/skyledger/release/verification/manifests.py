@@ -14,12 +14,13 @@ from skyledger.formats.rows_header import get_output_kinds
 from skyledger.formats.software import count_uses
 from skyledger.plan.arrays import BoolArray
 from skyledger.plan.expansion import PlanExpander
+from skyledger.plan.job_inputs import JobInputs, compute_exposure_inputs
 from skyledger.protocol.release import AuditResult, ShardAudit, StageTotal
 from skyledger.release.environments import list_use_totals
 from skyledger.release.verification.comparison import check_column, check_value
 from skyledger.release.verification.job_keys import hash_block_keys
 from skyledger.specs.pipeline import PipelineSpec
-from skyledger.specs.stages import Stage
+from skyledger.specs.stages import Dimension, Stage
 
 
 def list_digest_columns(pipeline: PipelineSpec, stage: Stage) -> list[str]:
@@ -36,6 +37,17 @@ class ManifestAuditor:
         self._audit = audit
         self._result = result
         self._outputs: dict[int, OutputLocations] = {}  # By block. They have only digests and exclusions.
+        # By block and source. A deep field's would not fit the expander's cache.
+        self._exposure_inputs: dict[int, dict[str, JobInputs]] = {}
+
+    def expand_exposure_blocks(self, blocks: list[int]) -> None:
+        """Adjacent `blocks` of one exposure stage share most of the work."""
+        graph = self._plan.graph
+        for source in graph.get_stage(blocks[0]).sources:
+            if graph.stages_by_name[source].dimension is Dimension.DETECTOR:
+                results = compute_exposure_inputs(self._expander, blocks, source)
+                for block, inputs in zip(blocks, results, strict=True):
+                    self._exposure_inputs.setdefault(block, {})[source] = inputs
 
     def add_digests(self, block: int, table: pa.Table) -> None:
         unused = np.empty(0, np.int64)
@@ -160,7 +172,8 @@ class ManifestAuditor:
         return hash_block_keys(self._plan, block, keys)
 
     def _check_inputs(self, block: int, stage: Stage, table: pa.Table, is_excluded: BoolArray) -> None:
-        counts, digests, lacks_input = hash_block_inputs(self._expander, block, self._get_outputs)
+        expanded = self._exposure_inputs.pop(block, {})
+        counts, digests, lacks_input = hash_block_inputs(self._expander, block, self._get_outputs, expanded)
         check_column("input_count", convert_to_numpy(table["input_count"], np.int64), counts)
         check_column("input_digest", convert_to_numpy(table["input_digest"], DIGEST_DTYPE), digests)
         if not self._plan.pipeline.is_shorthand and (has_run := lacks_input & ~is_excluded).any():

@@ -38,9 +38,14 @@ MAX_CONCURRENT_COLUMN_READS = 64
 MAX_CONCURRENT_READS = 8  # Of published outputs, up to BATCH_BYTES each.
 
 
-async def verify_shard(source: ReleaseSource, expander: PlanExpander, audit: ShardAudit) -> AuditResult:
-    """Raises `RpcError` if a file is unreachable. A file that no store has is one of the problems."""
-    return await _ShardAuditor(source, expander, audit).check_files()
+async def verify_shard(
+    source: ReleaseSource, expander: PlanExpander, audit: ShardAudit, check_lock: asyncio.Lock | None = None
+) -> AuditResult:
+    """Raises `RpcError` if a file is unreachable. A file that no store has is one of the problems.
+
+    Concurrent calls should share `check_lock`, because threads that compete for the GIL waste CPU time.
+    """
+    return await _ShardAuditor(source, expander, audit, check_lock or asyncio.Lock()).check_files()
 
 
 class _SkippedError(Exception):
@@ -67,7 +72,9 @@ class _Step:
 
 
 class _ShardAuditor:
-    def __init__(self, source: ReleaseSource, expander: PlanExpander, audit: ShardAudit) -> None:
+    def __init__(
+        self, source: ReleaseSource, expander: PlanExpander, audit: ShardAudit, check_lock: asyncio.Lock
+    ) -> None:
         self._source = source
         self._expander = expander
         self._audit = audit
@@ -75,7 +82,7 @@ class _ShardAuditor:
         self._settings = msgspec.json.decode(audit.collection_settings, type=CollectionSettings)
         self._schemas = {name: pq.read_schema(pa.BufferReader(file)) for name, file in audit.schemas.items()}
         self._result = AuditResult()
-        self._result_lock = asyncio.Lock()
+        self._check_lock = check_lock
         self._manifests = ManifestAuditor(expander, audit, self._result)
         self._expanded = _Step()
         self._digests_added = {block: _Step() for block in audit.blocks}
@@ -100,12 +107,10 @@ class _ShardAuditor:
     async def _expand_blocks(self, blocks: list[int]) -> None:
         with self._record_problem(self._format_manifest_path(self._audit.shard)), self._expanded.run_step():
             # First, because one pass over the shard also expands all its image blocks.
-            await asyncio.to_thread(self._expander.expand_shard, self._audit.shard)
+            await self._run_check(self._expander.expand_shard, self._audit.shard)
             for stage, stage_blocks in groupby(blocks, self._graph.get_stage):
-                group = list(stage_blocks)
-                for source in stage.sources if stage.dimension is Dimension.EXPOSURE else ():
-                    if self._graph.stages_by_name[source].dimension is Dimension.DETECTOR:
-                        await asyncio.to_thread(self._expander.cache_exposure_inputs, group, source)
+                if stage.dimension is Dimension.EXPOSURE:
+                    await self._run_check(self._manifests.expand_exposure_blocks, list(stage_blocks))
 
     def _format_manifest_path(self, block: int) -> str:
         return layout.format_manifest_path(block, self._graph.get_stage(block))
@@ -120,9 +125,9 @@ class _ShardAuditor:
             cause = f"it lacks {error}" if isinstance(error, KeyError) else error  # Such as a column.
             self._result.problems.append(f"{path}: {cause}")
 
-    async def _run_check(self, check: Callable[..., None], *arguments: object) -> None:
+    async def _run_check(self, check: Callable[..., object], *arguments: object) -> None:
         """Checks update the result, so only one thread runs at a time."""
-        async with self._result_lock:
+        async with self._check_lock:
             await asyncio.to_thread(check, *arguments)
 
     async def _read_manifest(self, block: int) -> Manifest:
