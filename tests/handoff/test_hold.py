@@ -10,6 +10,7 @@ from skyledger.net.rpc import ErrorCode
 from skyledger.protocol.files import FileKind
 from skyledger.protocol.storage import Availability, BlockFiles, FetchOptions, Purpose, Retention
 from skyledger.protocol.store import CHECK_FILES, PUT_PIECES, READ_RANGES, REPAIR_PIECES, Piece
+from skyledger.store import writer
 from skyledger.store.layout import format_path
 from tests.formats.builders import complete_jobs
 from tests.store.harness import (
@@ -58,6 +59,29 @@ async def test_rereads_of_files_that_the_site_lacks_share_their_searches():
     options = FetchOptions(("lyra",), Purpose.CHECKPOINT, rereads_copy=True)
     assert await cluster.ensure_replicas("westhaven", files, options) == [HELD] * len(files)
     assert sum(event.method is CHECK_FILES for event in calls) < 2 * len(files)
+
+
+@pytest.mark.parametrize("has_full_spares", [False, True])
+@simulate_test
+async def test_repair_avoids_a_store_with_an_overdue_copy_if_others_suffice(monkeypatch, has_full_spares):
+    async def write_after_delay(peers, store, uploads, method):
+        await asyncio.sleep(20 * (store == ranking[1]))
+        await write_to_store(peers, store, uploads, method)
+
+    cluster = await start_cluster(store_count=5, host_count=5)
+    first, second = [(await cluster.put_file(1000, seed))[0] for seed in range(2)]
+    ranking, write_to_store = cluster.rank_stores(first, "westhaven"), writer._write_to_store
+    for store in ranking[3:] * has_full_spares:
+        cluster.disks[store].set_full()
+    monkeypatch.setattr(writer, "_write_to_store", write_after_delay)
+    options = FetchOptions(("lyra",), Purpose.REPAIR)
+    overdue = asyncio.create_task(cluster.ensure_replicas("westhaven", [first], options))
+    await asyncio.sleep(3)
+    duration_s, results = await measure_duration(cluster.ensure_replicas("westhaven", [second], options))
+    assert results == await overdue == [HELD] and (duration_s > 20) == has_full_spares
+    expected = ranking[:3] if has_full_spares else [ranking[0], *ranking[2:4]]
+    assert await cluster.ensure_replicas("westhaven", [second], options) == [HELD]
+    assert cluster.list_holders(second, "westhaven") == expected
 
 
 @simulate_test

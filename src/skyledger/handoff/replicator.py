@@ -5,6 +5,7 @@ import contextlib
 
 from cachetools import LRUCache
 
+from skyledger.handoff.copying import BulkCopier
 from skyledger.handoff.link import InboundLink
 from skyledger.handoff.locator import Locator
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
@@ -58,6 +59,7 @@ class Replicator:
         self._prober = prober
         self._locator = Locator(tasks, peers)
         self._reader = RangeReader(peers)
+        self._bulk_copier = BulkCopier(peers)
         self._replications: SingleFlight[Availability | None] = SingleFlight(tasks)
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
         # The last search found no copy of these. A fetch makes a file IN_FLIGHT here, so sites that kept
@@ -285,7 +287,10 @@ class Replicator:
         async with self._copy_slots:
             with self._inventory.track_copies([file]):
                 try:
-                    await write_copies(self._peers, [upload], self._copy_count, method)
+                    if options.purpose == Purpose.REPAIR or options.rereads_copy:
+                        await self._bulk_copier.write_copies(upload, method)
+                    else:
+                        await write_copies(self._peers, [upload], self._copy_count, method)
                 except RpcError:
                     return None
         if upload.is_refused:
