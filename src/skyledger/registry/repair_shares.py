@@ -1,25 +1,28 @@
 """Which site copies an accepted block that is short of replicas (R6).
 
-Every site computes the same answer by rendezvous hashing. It is only a hint: after a disagreement, a block
-gets an extra replica, or all sites copy it once the shortage has stopped falling.
+Every site computes the same answer by weighted rendezvous hashing. It is only a hint: after a disagreement,
+a block gets an extra replica, or all sites copy it once the shortage has stopped falling.
 """
 
 import functools
 import hashlib
-from collections.abc import Collection, Mapping
+import math
+from collections.abc import Collection, Mapping, Sequence
 
 from pyroaring import BitMap
 
-BUCKET_COUNT = 64  # Blocks are hashed by their number modulo this.
+from skyledger.config.cluster import ClusterConfig
+
+BUCKET_COUNT = 512  # Blocks are hashed by their number modulo this.
 MAX_UNDIVIDED_SITES = 3  # Their choice is at most one site in service.
 PROGRESS_TIMEOUT_S = 30.0
-MAX_CACHED_RANKINGS = 4096
 
 
 class RepairShares:
     """The choices of one site for one campaign."""
 
-    def __init__(self, site: str, block_count: int) -> None:
+    def __init__(self, cluster: ClusterConfig, site: str, block_count: int) -> None:
+        self._cluster = cluster
         self._site = site
         self._block_count = block_count
         self._outranked_blocks: dict[str, BitMap] = {}  # By site: those for which it precedes this one.
@@ -44,22 +47,28 @@ class RepairShares:
         if site not in self._outranked_blocks:
             blocks = self._outranked_blocks[site] = BitMap()
             for bucket in range(BUCKET_COUNT):
-                if _compute_weight(site, bucket) > _compute_weight(self._site, bucket):
+                if _get_weight(self._cluster, site, bucket) > _get_weight(self._cluster, self._site, bucket):
                     blocks.update(range(bucket, self._block_count, BUCKET_COUNT))
         return self._outranked_blocks[site]
 
 
-def rank_repair_sites(sites: tuple[str, ...], holders: tuple[str, ...], block: int) -> tuple[str, ...]:
+def rank_repair_sites(
+    cluster: ClusterConfig, sites: Sequence[str], holders: Collection[str], block: int
+) -> list[str]:
     """Return the `holders` among `sites`, and then the others in the order in which they copy `block`."""
-    return _rank_sites(sites, holders, block % BUCKET_COUNT)
+    others = [site for site in sites if site not in holders]
+    if len(others) > 1:
+        others.sort(key=lambda site: _get_weight(cluster, site, block % BUCKET_COUNT), reverse=True)
+    return [site for site in sites if site in holders] + others
 
 
-@functools.lru_cache(MAX_CACHED_RANKINGS)
-def _rank_sites(sites: tuple[str, ...], holders: tuple[str, ...], bucket: int) -> tuple[str, ...]:
-    others = sorted(set(sites).difference(holders), key=lambda site: _compute_weight(site, bucket))
-    return (*filter(holders.__contains__, sites), *reversed(others))
+def _get_weight(cluster: ClusterConfig, site: str, bucket: int) -> float:
+    """A large site cannot take the many blocks that it holds, so it gets a larger share of the rest."""
+    return len(cluster.sites[site].stores) ** 2 * _hash_bucket(site, bucket)
 
 
 @functools.cache
-def _compute_weight(site: str, bucket: int) -> bytes:
-    return hashlib.sha256(f"{site} {bucket}".encode()).digest()
+def _hash_bucket(site: str, bucket: int) -> float:
+    """Times a site's weight, this is the highest with a probability proportional to that weight."""
+    value = int.from_bytes(hashlib.sha256(f"{site} {bucket}".encode()).digest()[:6], "big")
+    return -1 / math.log((value + 0.5) / 2**48)

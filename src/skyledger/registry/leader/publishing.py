@@ -202,11 +202,11 @@ class Publisher:
         self, campaign: SiteCampaign, documents: list[FileRef], *, with_blocks: bool
     ) -> AvailabilityBySite:
         """Ask two reachable sites for each block, its holders first, and then one more while that fails."""
-        sites, documents = tuple(self._list_reachable_sites()), list(dict.fromkeys(documents))
+        sites, documents = self._list_reachable_sites(), list(dict.fromkeys(documents))
         availability: AvailabilityBySite = defaultdict(dict)
         # A site that lacks a block fetches it. If repair chooses the same site, both share one transfer.
         candidates = [
-            (record.seal, rank_repair_sites(sites, record.holders, record.block))
+            (record.seal, rank_repair_sites(self._context.cluster, sites, record.holders, record.block))
             for record in campaign.ledger.records.values()
             if with_blocks and record.seal
         ]

@@ -77,7 +77,9 @@ class Repairer:
         if len(context.cluster.sites) <= MAX_UNDIVIDED_SITES:
             return blocks
         if campaign.name not in self._shares:
-            self._shares[campaign.name] = RepairShares(context.site, campaign.graph.block_count)
+            self._shares[campaign.name] = RepairShares(
+                context.cluster, context.site, campaign.graph.block_count
+            )
         peers = (
             site for site in self._peers.list_connected_sites() if reports[site].report.capacity.can_hand_off
         )
