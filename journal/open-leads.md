@@ -23,6 +23,8 @@ Independent testers (models) and the authors of the fixes found these by reading
 - Kept intermediates that have lost every copy are not reported, and those that another site has lost still count as kept.
 - `submit --dry-run` counts jobs as reused whose kept outputs a site's stores have lost.
 - On site storage, a new leader drops kept outputs only once a probe write fails. A rebuilt site there may never prove the loss of over 100,000 intermediates.
+- On one or two cores, `submit` directly after `cluster up` gave up while the cluster formed (four of four runs). A forming node also answered `status` with "method is not registered".
+- After a fence ends, the site's leader can warn that a revoked block "lost every copy of some rows" (four times in a year on 260 machines).
 - A store whose slow fsyncs overlap counts as busy, not hung. `status` does not name slow registry disks.
 - `verify_files` retries for ever if a file cannot be quarantined.
 - Jobs that update a scratch database of their own import conflict, and need `unchecked_inputs`.

@@ -33,6 +33,7 @@ def cluster(tmp_path, monkeypatch):
         run_command("cluster", "init")
         stack.callback(run_command, "cluster", "down")
         run_command("cluster", "up")
+        run_command("cluster", "check", "--wait-seconds", "120", "--samples", "0")
         yield
 
 

@@ -9,7 +9,6 @@ from functools import cache
 from pathlib import Path
 from random import Random
 from unittest import mock
-from unittest.mock import patch
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -79,7 +78,7 @@ def build_one_shard_plan(exposure_count: int = 1, **parameters: object) -> Plan:
         pipeline=PipelineConfig(synthetic=SyntheticPipeline(**parameters)),
         sky=SkyConfig(patch_order=7, shard_order=0, shard_jobs=10**9),
     )
-    with patch("skyledger.plan.builder.split_large_blocks", lambda plan: plan):
+    with mock.patch("skyledger.plan.builder.split_large_blocks", lambda plan: plan):
         plan = build_plan(config)
     assert plan.graph.block_count == 2
     return plan
