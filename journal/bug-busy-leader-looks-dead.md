@@ -23,7 +23,13 @@ When a renewal is overdue, the child repeats them while any thread of the node c
 The thread stays, for stores and for a loop whose callbacks are short but block.
 
 **Measured.** `year-release.toml` on six cores of a busy machine, one run each. b6e99315 lost Lyra's leader as `submit` returned, and had no other election in 80 s.
-With the fix, no term changed in 174 s, until I deleted the running cluster's data by mistake.
+With the fix, no term changed in 174 s, until I deleted the running cluster's data by mistake, nor in a later run of 75 s on five cores. The year on 260 machines then had no election without a fault.
+
+On an idle site of real processes, a leader kept its term twice through one call that held the interpreter lock for 6 s. It was replaced 0.57 s after it blocked with that lock,
+0.68 s after SIGSTOP and 0.53 s after SIGKILL (one run each). The gap in completions under load was not measured: on three busy cores, `benchmarks/failover.py` did not finish in five minutes.
+
+**What I missed.** The simulation charges a callback's time at its start, so its probe saw no progress during one, and had relied on the markers.
+`test_leader_that_applies_entries_slowly_is_not_deposed` then had nine elections. The simulated probe now models the thread's CPU time.
 
 **Tests.** `test_a_computation_causes_an_election_only_after_its_limit` in `tests/raft/test_keepalives.py`, and `tests/net/test_keepalive_process.py`.
 

@@ -69,3 +69,33 @@ Each `SSLObject` call releases the GIL and may wait one switch interval to reacq
 read returns at most one 16 KiB record, so downloads suffer most. A shorter switch interval helps most, but it is a
 setting of the whole process, so `tune_process` sets it to 0.2 ms for nodes, and the transport does not change it.
 Its cost to the computing thread was not measured.
+
+## The share of a year
+
+CPU time for each call on loopback, with both processes on one core of a busy machine; the least of three runs:
+
+| Call | Client, µs | Server, µs |
+| --- | ---: | ---: |
+| 256 B, one at a time | 46 | 49 |
+| 256 B, 16 in flight | 12 | 13 |
+| 64 KiB upload | 53 | 59 |
+| 1 MiB upload | 664 | 806 |
+| 1 MiB download | 869 | 897 |
+
+`openssl speed` gives 2.9 GB/s for AES-256-GCM there, or 357 µs for each MiB, and AES-128 is no faster. In `perf`, the kernel took about as long as the cipher.
+A MiB therefore costs 0.9 to 1.25 times those two together.
+
+Percent of `py-spy` samples in the year's last phase on 260 machines (c70afcc3, one run):
+
+| | Stores | Workers | Leaders |
+| --- | ---: | ---: | ---: |
+| All of `net/` | 33 | 14 | 29 |
+| Writing to the socket | 10 | 5 | 4 |
+| Decrypting | 8 | 2 | 4 |
+| Encrypting | 4 | 4 | 5 |
+| Framing, copies and MessagePack | 4 | 1 | 3 |
+| Handshakes | 1 | 0.2 | 1 |
+
+Nothing was changed. Removing every copy and all framing would save 4% of a store, which is 1% of its machine. The rest follows the bytes that are sent, so only sending fewer helps.
+Python's `ssl` decrypts one record for each call, and releases the interpreter lock for each; that probably explains why decrypting costs more than encrypting.
+A wrong lead: in the first minute of a local run, handshakes had 13% of a store's samples. The year does not show that.
