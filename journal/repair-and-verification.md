@@ -61,6 +61,26 @@ Four sites of 12 stores as real processes, with 3,074 small blocks, 150 ms links
 
 A copy still counts only after its check. `release publish --wait` now reports whether it waits for jobs, copies or the stores' rereads.
 
+## The year on 260 machines, with these changes
+
+One run at c70afcc3 missed both targets: repair of 47,686 blocks took about 280 s from the fence, and verification 238 s. Publication followed the last copy at once. The changes in this section came after that run.
+
+**Repair hardly gained, so the limit of 32 was only the first bound.** Samples of every store showed the next ones.
+
+- The stores wrote about 310 GB, for three copies. Lyra's 87 were done after 90 s. Northmoor's 50 and Eastfield's 37 each wrote 10 to 17 MB/s for 220 s.
+  A site's share now follows the square of its store count, since a large site cannot take the many blocks that it holds. By arithmetic, that takes about a sixth from the busiest site.
+- At those two sites, two or three stores were saturated while the mean store was 40 to 55% idle. The saturated ones wrote no more than the others: they were slower machines with an equal share, and one also ran a profiler. That one was the only saturated store in the last 50 s.
+  A repair's copy now skips one store to which an earlier copy is overdue (`BulkCopier`). Only a simulated test shows this; its gain is not measured.
+- Before the loss, two stopped stores made a busy site check 36,000 blocks, 32 at a time, and the backlog fell by 30 a second. The limit now grows with the stores, to 256.
+
+What stands in the way is the cost of a byte. A store that copies 13 MB/s uses about 40% of its machine beyond idle, much of it outside its process. At that cost, perfectly even work on the two smaller sites would take about 75 s, and an equal share on the slowest machine about 150 s.
+That machine still fetches and distributes every file for which it ranks first.
+
+**Verification** spent 16 s on loading, about 40 s on the exposure groups, 105 s on the other shards, and 75 s on one task.
+
+- That task was my own mistake. The deepest group has 9.5M images, and I had passed their locations through the expander's cache of 8M. So each of its 55 blocks was projected again, at about 4 s each. The task now holds them itself.
+- Stores were 30 to 39% idle with one task each. They now take two, under one lock for the computing threads. On the local field, that took the elapsed time from 11.4 to 8.2 s at equal CPU time.
+
 ## Publication's row accounting
 
 It needed no change. On the year's plan, with 1.8M patches and synthetic replies, the store that builds the release spends 0.5 s on 242 tasks of at most 56 kB, and 1.0 s on the verdict.
