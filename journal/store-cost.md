@@ -32,6 +32,8 @@ By library, the interpreter had 34%, the kernel 32%, OpenSSL 12% and libc 11%. P
 | Batched callers each get a future instead of `asyncio.shield`, and one thread's write needs no task | In the simulator, saturated stores served 13 to 20% more small uploads (two seeds). Not measurable with the year's large packs |
 | The keepalive thread sleeps until a message is due | It had used 0.45% of a core |
 
+Afterwards the same run took 65 s of the stores' time, and its release verified. That includes other changes, such as fewer reads by workers, and differs from b6e99315 by less than the noise.
+
 **Cost.** Corruption at a store with 80 MB to 57 GB is found within at most an hour, instead of within one pass. The reread after a start is unchanged.
 
 ## What stands in the way
