@@ -25,16 +25,14 @@ Independent testers (models) and the authors of the fixes found these by reading
 - On site storage, a new leader drops kept outputs only once a probe write fails. A rebuilt site there may never prove the loss of over 100,000 intermediates.
 - On one or two cores, `submit` directly after `cluster up` gave up while the cluster formed (four of four runs). A forming node also answered `status` with "method is not registered".
 - After a fence ends, the site's leader can warn that a revoked block "lost every copy of some rows" (four times in a year on 260 machines).
+- A leader whose event loop is blocked keeps its term for up to 15 s while another of its threads computes (reproduced with the keepalive process alone). A killed keepalive process is not restarted.
+- Seals and handoffs report a rejected request, but retry it for ever. A `Reassign` of about a million blocks would exceed a log entry's 32 MiB. Unsent replies escape a store's admission.
+- A successor that adds a reader of a reused catalog passes it `BYTE_STREAM_SPLIT` leaves, which fastparquet refuses.
 - A store whose slow fsyncs overlap counts as busy, not hung. `status` does not name slow registry disks.
 - `verify_files` retries for ever if a file cannot be quarantined.
 - Jobs that update a scratch database of their own import conflict, and need `unchecked_inputs`.
 - Two logins with different `LANG` can refuse a release. HTCondor pilots lose exported shell functions. The table reader refuses `key,value` above `filter,g`.
 - If the cluster's directory is also the pipeline's, `submit` records its certificates and seeds, so a repeated `submit` is refused once they change (seen in the golden generator).
-
-## Tests that depend on the schedule
-
-`test_saturated_stores_keep_their_throughput_with_more_workers` (29 against 33) and `test_finish_estimate_is_accurate_or_absent_on_slow_links[15000]` failed at c8745d7e, and passed at a8fa9684 with no change aimed at them.
-They may be cases of the open bugs L4 and Q4. No cause was proved.
 
 ## Tests that became weaker
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import sys
 import threading
 import time
 from random import Random
@@ -74,6 +75,8 @@ def members(tmp_path):
         def reserve_addresses(count):
             return tuple(stack.enter_context(reserve_address()) for _ in range(count))
 
+        stack.callback(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(0.0002)  # As in a real node. Here all members share one interpreter lock.
         cluster = ClusterConfig(
             {site: SiteConfig(reserve_addresses(3), reserve_addresses(2)) for site in "abc"}
         )
