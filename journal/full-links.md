@@ -53,6 +53,19 @@ A table that a stage reads stays plain, since a command may use any reader.
 
 **Routing.** A link counts as saturated if its reported backlog stayed above 1 s and 1 MiB for 3 s. Without one, offers go as before.
 
+## Other shapes
+
+One run each on six cores, which were stopped after publication and not verified. Both builds have compact leaves, so this is routing and rebalancing alone.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| 2,127 patches at three equal sites; one site's links have 8 Mbit/s, and the other 40 | 142 s | 87 s |
+| The same at four sites, of which two only store; two links fall from 24 to 3 Mbit/s | 105 s | 80 s |
+| `edge.toml` | 143 s | 114 s |
+| `outage-small.toml` | 196 s | 196 s |
+
+`edge.toml` has almost no published bytes, and its two runs moved different jobs, so its difference is probably noise.
+
 ## What failed
 
 - **Counting the queue as offered minus received bytes.** Repeated and input bytes made it drift by 10 MB, which hid the last slow handoff for 7 s.
