@@ -21,7 +21,7 @@ Both were known issues.
 
 **Found on the way.** `trace --file SHA256` answered that no job had read a file whose digest was keyed. All keyed digests now have the prefix, and such jobs count as unknown.
 
-**Cost.** One `stat` for each parent of each file that a job reads outside the pipeline and the Python prefix. A pipeline under a private home publishes no plain digest of its files, so `trace --file` finds them only by path.
+**Cost.** One `stat` for each parent of each file that a job reads outside the pipeline and the Python prefix: 15 to 17 microseconds for a system library or program, in one run on a busy machine. A pipeline under a private home publishes no plain digest of its files, so `trace --file` finds them only by path.
 Two workers of a site conflict if they read equal copies of a file, and only one is in a private directory.
 
 **Tests.** `tests/software/test_concealment.py` and `tests/pipeline/test_private_code.py`. Tests that need plain digests now use `public_directory`, because pytest's own is private.
