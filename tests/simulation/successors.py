@@ -125,6 +125,7 @@ class RandomSuccession:
         if self._has_records:
             plan = dataclasses.replace(plan, pipeline=replace(plan.pipeline, code_digest_version=5))
         policy = replace(cluster.settings.policy, keep_intermediates=keeps_intermediates)
+        options: dict[str, Any] = {"asks_workers": False, "policy": policy}
         while name not in (facts := cluster.monitor.ledger.facts):
             sources = [
                 other
@@ -134,11 +135,11 @@ class RandomSuccession:
             reuse_from = random.choice([*sources[-1:] * 4, *sources] or [None])
             try:
                 site = random.choice(cluster.surviving_sites)
-                await submit_plan(
-                    cluster, name, plan, site, asks_workers=False, reuse_from=reuse_from, policy=policy
-                )
+                await submit_plan(cluster, name, plan, site, reuse_from=reuse_from, **options)
             except (RpcError, InputError) as error:  # The site's copy of the ledger may be outdated.
                 logger.info("submitting %s failed: %s", name, error)
+                if str(error).startswith("keep_exclusions"):  # No exposure is renumbered.
+                    options["keep_exclusions"] = "unchanged"
                 await asyncio.sleep(POLL_INTERVAL_S)
         cluster.plan = plan
 
