@@ -25,6 +25,7 @@ Independent testers (models) and the authors of the fixes found these by reading
 - On site storage, a new leader drops kept outputs only once a probe write fails. A rebuilt site there may never prove the loss of over 100,000 intermediates.
 - On one or two cores, `submit` directly after `cluster up` gave up while the cluster formed (four of four runs). A forming node also answered `status` with "method is not registered".
 - After a fence ends, the site's leader can warn that a revoked block "lost every copy of some rows" (four times in a year on 260 machines).
+- In the year on 260 machines, a killed leader's successor led after 2.6 s, in both runs. The promise is 2 s.
 - A leader whose event loop is blocked keeps its term for up to 15 s while another of its threads computes (reproduced with the keepalive process alone). A killed keepalive process is not restarted.
 - Seals and handoffs report a rejected request, but retry it for ever. A `Reassign` of about a million blocks would exceed a log entry's 32 MiB. Unsent replies escape a store's admission.
 - A successor that adds a reader of a reused catalog passes it `BYTE_STREAM_SPLIT` leaves, which fastparquet refuses.

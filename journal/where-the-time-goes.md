@@ -199,3 +199,67 @@ These were drawn after the last change to the source, and ran at d9d013b1 on idl
 The leaders' cost for each block, the keepalives, repair, verification and the workers' cost for each job have each been changed and measured on one machine, which holds a thirtieth of the year.
 It cannot show whether 88,000 blocks and 248 stores still saturate a leader or cause elections (T21, L1), how fast a destroyed site's blocks regain a second site (T26), or whether the new checks of rows and copies hold at that size.
 260 machines are the size of those targets. The first run also destroys a site before publication; the second follows the last large change.
+
+**Answer: the year published after 626 s and verified in 87 s, with no election without a fault. T21 (480 s) is missed, at 3.8 times the limit of 165 s.**
+One run at each commit, on the machines described above. Northmoor was cut off from 42 to 82 s, Lyra's leader was killed at 60% and two stores at 70%.
+My script injected more than the scenario: in the first run the killed node stayed down, and in the second it also killed the successor, so Lyra had no leader for about 16 s. b6e99315's run had a power loss instead of these faults.
+
+| Seconds | b6e99315 | c70afcc3 | f7f77118 |
+| --- | ---: | ---: | ---: |
+| `submit` ends | 27 | 23 | 30 |
+| `calibrate`: half of the machines, 90%, last | 283, 293, 295 | 215, 219, 225 | 217, 222, 227 |
+| `summarize` | 306, 311, 313 | 230, 237, 244 | 228, 232, 234 |
+| `fit` | 313 to 353 | 244 to 311 | 234 to 282 |
+| `reprocess` to `force` | 658, 686, 688 | 595, 596, 597 | 578, 580, 582 |
+| All accepted | About 695 | About 608 | 582 |
+| Published | After a repair | After a repair | **626** |
+| Elections without a fault | 9 | 0 | 0 |
+| From a destroyed site's fence until every block has two sites (T26: 120) | About 310 | About 280 | **131**; 99% after 106 |
+| `release verify` (T26: 120) | 384 | 238, on 174 stores | **87**, on 246 stores |
+
+The last repair followed publication, the others preceded it. During it, the tunnels of one Northmoor machine were unresponsive.
+
+| Workers' machines at f7f77118, up to the 90% | First phase | Third phase |
+| --- | ---: | ---: |
+| Store process | 29% | 21% |
+| Worker's processes | 19% | 28% |
+| Kernel, tunnel and forks | 21% | 20% |
+| Stolen by the host | 10% | 10% |
+| Waiting for a report's commit | 12% | 8% |
+| Waiting for a lease | 6% | 9% |
+| Waiting for inputs, uploads and the plan | 5% | 4% |
+
+| Request under full load, about 49 each | Median | Slowest 1% |
+| --- | ---: | ---: |
+| `status`; one failed | 0.52 s | 6.0 s |
+| `jobs why` | 1.8 to 2.8 s | 9.5 s |
+| `trace` | 1.6 s | 3.4 s |
+
+The tails are 5 s and 2 s, so no machine was late for a reason of its own.
+
+### What stands in the way
+
+1. **The workers' machines are 79% busy in both large phases,** which take 503 s. Each sends 21 MB/s and writes 17, and the stores' profile is flat: sockets and TLS are about a quarter, and disk calls a seventh ([store-cost.md](store-cost.md)).
+   Removing all waiting would give about 520 s. The target needs fewer copies of each byte, or fewer bytes for each job: manifests alone sent 231 GB between sites.
+2. **122 s pass with nearly every machine idle:** `submit` (30 s), the fit (48 s, of which 20 are its work) and publication (44 s, in which the stores reread every file and account for the rows).
+3. **Leaders.** `status` still called one overloaded in 311 of 479 samples. In the third phase, Lyra's 87 machines did 0.3 to 0.5M jobs/s and Eastfield's 37 did 0.26M. Followers' main threads were 34 to 52% busy on average with rows.
+
+I expected the second run to be clearly faster than the first, since it had compressed rows, batched locations and a slower pace of polls. Its large phases took 503 s against 505 s.
+Only the fit clearly gained, by 19 s. It rebalanced 229M jobs and refused 45M results, against 216M and 31M. One run each cannot separate these changes from the machines' speed.
+
+**A killed leader's successor led after 2.6 s in both runs,** against the promised 2 s, and 2.0 s in the two-stage year at 63c20898. The followers' main threads were 70 to 95% busy then. I did not find how much of it was the election, and how much their backlog.
+
+Each change's own gain is in [detector-tables.md](detector-tables.md), [leader-pace.md](leader-pace.md), [worker-bytes.md](worker-bytes.md), [store-cost.md](store-cost.md), [repair-and-verification.md](repair-and-verification.md), [full-links.md](full-links.md) and [split-blocks.md](split-blocks.md).
+
+## Against b6e99315 on one machine
+
+Alternating runs on 32 cores that ran nothing else of ours. Every release verified.
+
+| Seed of T18, at beedda61 | 200 | 201 | 202 | 203 | 204 | 205 | 206 | 207 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Lower bound, s | 211 | 286 | 202 | 272 | 191 | 228 | 257 | 278 |
+| b6e99315 | 234 | 301 | 371 | 302 | 202 | 241 | 372 | 302 |
+| Now | 230 | 299 | 223 | 295 | 200 | 238 | 278 | 300 |
+
+Each seed ran once, on eight cores. Seeds 202 and 206 have a detector stage's table, and 200 and 207 a large catalog; none has a single pointing. The host was more contended during b6e99315's first four.
+
