@@ -46,7 +46,7 @@ def snapshots():
             cluster.add_worker(site, 4)
         await take_snapshot("blocked", lyra, lambda view: view.status.state == "blocked" and view.failures)
         cluster.pipeline.failing_jobs.clear()
-        cluster.pipeline.job_seconds = 2.0
+        cluster.pipeline.job_seconds = 6.0  # Long enough for every site to measure its links.
         await submit_plan(cluster, "dr2", build_variant_plan(cluster, patch_code="b"), reuse_from="dr1")
         exclusion = control.ExcludeJobs([control.JobSet(0, BitMap([0]).serialize())])
         await cluster.operators["lyra"].commit_action("dr2", exclusion, "satellite trail")
