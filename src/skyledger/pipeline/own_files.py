@@ -233,5 +233,5 @@ class OwnFiles:
 def _describe_difference(digest: str, submitted_digest: str) -> str:
     """The digests let an operator find the submitted copy with `sha256sum`."""
     if submitted_digest.startswith(CONCEALED_PREFIX):  # `digest` may be that of a password.
-        return "has other contents"
+        return "has other contents (the file is private, so no digest is shown)"
     return f"has other contents (SHA-256 digest {digest[:12]}, submitted {submitted_digest[:12]})"
