@@ -32,7 +32,9 @@ JOB_DIRECTORY_PREFIX = "skyledger-job-"  # Also of the input cache, and of a for
 CACHE_FILE_NAME = re.compile(r"\.(?:pyc(?:\.\d+)?|nb[ic](?:\.tmp\.[\w-]+)?)\Z")
 HASHED_LISTING_PREFIX = "/"  # No entry starts with it.
 MAX_LISTING_LENGTH = 16 << 10
-_INSTALLED_PREFIXES = ("{prefix}/lib", "{prefix}/bin/", "{base_prefix}/lib", "{base_prefix}/bin/")
+_INSTALLED_PREFIXES = tuple(
+    f"{root}/{name}" for root in ("{prefix}", "{base_prefix}") for name in ("lib", "bin/", "pyvenv.cfg")
+)
 
 
 def is_path_aspect(aspect: str) -> bool:
