@@ -193,20 +193,6 @@ def test_survey_job_gets_its_inputs_in_bounded_requests(create_stage_site, monke
     assert max(sum(read.sizes) for read in list_pack_reads(site)) <= 2 * 64
 
 
-def test_survey_job_locates_its_inputs_with_one_call_for_each_store(create_stage_site):
-    async def run_campaign():
-        await run_stages(site, ["calibrate", "summarize"])
-        site.call_counts.clear()
-        await run_stages(site, ["fit"])
-
-    site = create_stage_site()
-    run_simulation(run_campaign())
-    store_count = len(site.cluster.sites["lyra"].stores)
-    assert (
-        site.call_counts[READ_LOCATIONS.name] <= store_count < len(site.plan.graph.stage_blocks["summarize"])
-    )
-
-
 @pytest.mark.parametrize("kind", [FileKind.MANIFEST, FileKind.PUBLISHED])
 def test_failed_call_for_several_blocks_reports_only_the_unreadable_one(create_stage_site, kind):
     async def run_campaign():

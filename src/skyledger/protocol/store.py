@@ -81,10 +81,6 @@ class LocationsRequest(Message, frozen=True):
     exposure_ids: list[int | str] = []
     detectors: bytes = b""  # Little-endian int16, parallel to `jobs`.
 
-    @property
-    def location_count(self) -> int:
-        return len(self.jobs) // 4 * len(self.names)
-
 
 class LocationsReply(Message, frozen=True):
     """The arrays of a `formats.manifest.OutputLocations`."""
@@ -136,7 +132,7 @@ LOOK_UP_FILES = Method(
     "store.look_up", list[FileRef], CheckReply, (Role.STORE,), (Role.STORE,), TrafficClass.READ
 )
 READ_LOCATIONS = Method(
-    "store.read_locations", list[LocationsRequest], list[LocationsReply], _ALL_ROLES, is_cancellable=True
+    "store.read_locations", LocationsRequest, LocationsReply, _ALL_ROLES, is_cancellable=True
 )
 # Its handler calls other stores, so it must hold no permit that those calls need.
 READ_SHARED_PART = Method(

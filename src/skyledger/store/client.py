@@ -65,7 +65,7 @@ BUILD_TIMEOUT_S = 1800.0
 IN_FLIGHT_TIMEOUT_S = 10.0
 MAX_COORDINATOR_ATTEMPTS = 8
 AVOIDANCE_S = 30.0
-LOCATION_BYTES = 64  # In a reply, rounded up.
+LOCATION_TO_JOB_SIZE_RATIO = 16
 # With more, a worker uses only its front end and that store's partners, except to read inputs.
 # Otherwise every store would need a connection from every worker.
 MAX_SMALL_SITE_STORES = 6
@@ -211,16 +211,11 @@ class StoreClient:
         _check_bounds(requests)
         return await self._reader.read_concatenated(requests, sites)
 
-    def find_location_server(self, manifest: FileRef) -> str:
-        """Return the store that `read_locations` calls first."""
-        return self._peers.choose_targets(get_file_key(manifest), 1, ())[0]
-
-    async def read_locations(self, requests: list[LocationsRequest]) -> list[LocationsReply]:
-        """Make one call. The manifests should have one location server, which then has them on its disk."""
-        key = get_file_key(requests[0].manifest)
-        reply_size = sum(request.location_count for request in requests) * LOCATION_BYTES
+    async def read_locations(self, request: LocationsRequest) -> LocationsReply:
+        key = get_file_key(request.manifest)
+        reply_size = len(request.jobs) * len(request.names) * LOCATION_TO_JOB_SIZE_RATIO
         lane = CONTROL_LANE if self._peers.is_small_transfer(reply_size) else FIRST_BULK_LANE
-        return await self._call_first_store(key, READ_LOCATIONS, requests, CALL_TIMEOUT_S, lane)
+        return await self._call_first_store(key, READ_LOCATIONS, request, CALL_TIMEOUT_S, lane)
 
     async def read_ranges(
         self,

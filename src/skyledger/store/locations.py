@@ -14,17 +14,10 @@ from skyledger.formats.manifest import Manifest, OutputLocations
 from skyledger.net.rpc import ErrorCode, Identity, RpcError
 from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import (
-    MAX_REQUEST_FILES,
-    MAX_REQUEST_LOCATIONS,
-    FileRanges,
-    LocationsReply,
-    LocationsRequest,
-)
+from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, FileRanges, LocationsReply, LocationsRequest
 from skyledger.store.client import StoreClient
 from skyledger.store.concurrency import SingleFlight
 from skyledger.store.inventory import Inventory
-from skyledger.system.concurrency import gather_results
 
 MAX_CACHED_LOCATIONS = 1_000_000  # About 50 MB.
 MAX_CONCURRENT_READS = 4
@@ -53,22 +46,12 @@ class LocationServer:
             lambda item: min(item.count_locations(), MAX_CACHED_LOCATIONS),
         )
 
-    async def read_locations(
-        self, _caller: Identity, requests: list[LocationsRequest]
-    ) -> list[LocationsReply]:
-        count = sum(request.location_count for request in requests)
-        if count > MAX_REQUEST_LOCATIONS or len(requests) > MAX_REQUEST_FILES:
-            message = (
-                f"{count} locations in {len(requests)} manifests exceed a request's limit "
-                f"of {MAX_REQUEST_LOCATIONS} in {MAX_REQUEST_FILES}"
-            )
-            raise RpcError(ErrorCode.INVALID, message)
-        return await gather_results(map(self._select_locations, requests))
-
-    async def _select_locations(self, request: LocationsRequest) -> LocationsReply:
+    async def read_locations(self, _caller: Identity, request: LocationsRequest) -> LocationsReply:
         key = (request.manifest, request.names, bool(request.exposure_ids))
         try:
             jobs: IntArray = np.frombuffer(request.jobs, "<u4")
+            if (count := len(jobs) * len(request.names)) > MAX_REQUEST_LOCATIONS:
+                raise ValueError(f"{count} locations exceed a request's limit of {MAX_REQUEST_LOCATIONS}")
             locations, images = self._cache.get(key) or await self._reads.share_call(
                 key, partial(self._load_manifest, *key)
             )

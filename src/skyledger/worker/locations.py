@@ -1,29 +1,21 @@
 """Finds the packs, offsets and checksums of a lease's inputs."""
 
 import asyncio
-import contextlib
-from collections import defaultdict
 from functools import partial
 
 import numpy as np
 
 from skyledger.formats.locations import COLUMN_DTYPES, ImageKeys, decode_locations
 from skyledger.formats.manifest import OutputColumns, OutputLocations
-from skyledger.net.rpc import RpcError
-from skyledger.plan.arrays import IntArray, split_chunks
+from skyledger.plan.arrays import IntArray
 from skyledger.protocol.files import FileRef
-from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsReply, LocationsRequest
+from skyledger.protocol.store import MAX_REQUEST_LOCATIONS, LocationsRequest
 from skyledger.store.client import StoreClient
-from skyledger.store.concurrency import split_batches
 from skyledger.system.concurrency import process_items
 from skyledger.worker.fetching import retry_read
 from skyledger.worker.leases import LeaseState
 
-MAX_CONCURRENT_CALLS = 32
-# Smaller requests share a call, which costs more than the few hundred locations of an exposure block.
-MAX_BATCH_LOCATIONS = 32_768
-
-_Lookup = tuple[FileRef, IntArray]  # A manifest, and the rows to locate in it.
+MAX_CONCURRENT_MANIFESTS = 32
 
 
 async def locate_outputs(
@@ -40,38 +32,18 @@ async def locate_outputs(
         for name in names
     }
     gathered = OutputLocations([], np.empty(len(blocks), np.bool_), outputs)
-    max_row_count = MAX_REQUEST_LOCATIONS // len(names)
+    batch_size = MAX_REQUEST_LOCATIONS // len(names)
 
-    async def read_batch(batch: list[_Lookup]) -> None:
-        requests = [_build_request(manifest, names, jobs, rows) for manifest, rows in batch]
-        for (_, rows), reply in zip(batch, await _read_locations(stores, requests), strict=True):
+    async def read_manifest(block_rows: IntArray) -> None:
+        manifest = manifests[blocks.item(block_rows.item(0))]
+        for start in range(0, len(block_rows), batch_size):
+            rows = block_rows[start : start + batch_size]
+            request = _build_request(manifest, names, jobs, rows)
+            reply = await retry_read(manifest.block, partial(stores.read_locations, request))
             _copy_rows(decode_locations(reply), gathered, rows)
 
-    lookups_by_store = defaultdict[str, list[_Lookup]](list)
-    for block_rows in await asyncio.to_thread(_group_rows, blocks):
-        manifest = manifests[blocks.item(block_rows.item(0))]
-        lookups = ((manifest, rows) for rows in split_chunks(block_rows, max_row_count))
-        lookups_by_store[stores.find_location_server(manifest)] += lookups
-    max_batch_rows = min(max_row_count, MAX_BATCH_LOCATIONS // len(names))
-    batches = (
-        batch
-        for lookups in lookups_by_store.values()
-        for batch in split_batches(lookups, max_batch_rows, lambda lookup: len(lookup[1]))
-    )
-    await process_items(read_batch, batches, MAX_CONCURRENT_CALLS)
+    await process_items(read_manifest, await asyncio.to_thread(_group_rows, blocks), MAX_CONCURRENT_MANIFESTS)
     return gathered
-
-
-async def _read_locations(stores: StoreClient, requests: list[LocationsRequest]) -> list[LocationsReply]:
-    """After a failure, only a call for each manifest can name the block that is unreadable."""
-    if len(requests) > 1:
-        with contextlib.suppress(RpcError):
-            return await stores.read_locations(requests)
-    return [
-        reply
-        for request in requests
-        for reply in await retry_read(request.manifest.block, partial(stores.read_locations, [request]))
-    ]
 
 
 def _build_request(
