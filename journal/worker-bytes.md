@@ -72,3 +72,8 @@ The fit took 67 s instead of 40. The leader offered it to the youngest worker, a
   Compression has since removed a fifth of those bytes, and 98% of the rest are digests. A worker could also hand them to the store that seals them, which would spare the followers all sending.
 - **Hashing** is a quarter of a worker's samples, and nearly all of it is the overhead of calls. Only native code would remove it.
 - **`coadd` and `force` fetch the same images,** usually on different machines. That is 850 bytes for each image.
+
+## Batched locations were reverted
+
+8e3fdd15 changed the schedule of `test_campaign_finishes_with_small_disks[900000]`, in which Lyra's stores then filled and stalled. A bisection found it. The commit touches no space accounting, so this is probably the open bug 2.19.
+I reverted it instead of changing the test. The year's 626 s were measured with it, and the fit's 7,187 calls may add about 15 s. It can return once 2.19 is fixed.

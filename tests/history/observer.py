@@ -22,7 +22,7 @@ from skyledger.config.campaign import CampaignConfig, load_campaign
 from skyledger.config.cluster import ClusterConfig, Role, load_cluster
 from skyledger.net.rpc import Identity
 from skyledger.net.transport import open_network
-from skyledger.pipeline.versions import pin_pipeline
+from skyledger.pipeline.versions import adopt_digest_forms, pin_pipeline
 from skyledger.plan.builder import build_plan
 from skyledger.plan.plan import Plan
 from skyledger.protocol import control
@@ -98,6 +98,7 @@ class Observer:
         # The first submission may have been from another directory, whose files the plan lists.
         (submitted, *_) = (await self._client.get_outline(self._campaign.name)).pipelines
         pipeline = msgspec.structs.replace(self._plan.pipeline, submitted_files=submitted.submitted_files)
+        pipeline = adopt_digest_forms(pipeline, [submitted], self._client.get_record_key())
         await self._client.submit_campaign(self._campaign, replace(self._plan, pipeline=pipeline), ancestry)
 
     async def _poll_status(self) -> None:
