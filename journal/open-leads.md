@@ -20,6 +20,7 @@ Independent testers (models) and the authors of the fixes found these by reading
 
 ## Stalls and wrong answers of commands
 
+- A release's audit log can lack an action that another site committed just before `release publish`, probably because `publish_release` confirms its ledger copy only for an incomplete campaign (seen once, with `retire_site`).
 - Kept intermediates that have lost every copy are not reported, and those that another site has lost still count as kept.
 - `submit --dry-run` counts jobs as reused whose kept outputs a site's stores have lost.
 - On site storage, a new leader drops kept outputs only once a probe write fails. A rebuilt site there may never prove the loss of over 100,000 intermediates.

@@ -17,6 +17,7 @@ from skyledger.testbed.cluster import Testbed
 logger = logging.getLogger(__name__)
 
 RETRY_DELAY_S = 1.0
+CONFIRM_TIMEOUT_S = 5.0
 
 
 async def add_site(testbed: Testbed, site: str) -> None:
@@ -56,6 +57,13 @@ async def drain_site(testbed: Testbed, site: str) -> None:
 async def retire_site(testbed: Testbed, site: str) -> None:
     """Call once the site is drained."""
     await _repeat_until_done(testbed, site, lambda client: SiteChanger(client, site).retire_site())
+    # A release has the audit log of its publisher's copy of the ledger, which may lag. A site may be down.
+    confirmations = (
+        asyncio.wait_for(client.confirm_ledger(), CONFIRM_TIMEOUT_S)
+        for name, client in testbed.operators.items()
+        if name != site
+    )
+    await asyncio.gather(*confirmations, return_exceptions=True)
 
 
 async def _repeat_until_done(
